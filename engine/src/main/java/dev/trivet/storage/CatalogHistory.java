@@ -34,6 +34,9 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
 
   private static final long CONFIRMATION_BIT = 1L << 47;
 
+  /** Lies above every version and below every derived offset. */
+  private static final long SINGLE_RECORD_OFFSET = 1L << 31;
+
   public static long toStartOffset(long idOffset) {
     return idOffset >>> 16;
   }
@@ -44,6 +47,16 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
 
   public CatalogHistory withEntry(long idOffset, long version) {
     return merge(new CatalogHistory(idOffset, Map.of(idOffset, version)));
+  }
+
+  /** Marks that only one worker may have recorded an acknowledged entry before {@code version}. */
+  public CatalogHistory withSingleRecord(long version) {
+    return withEntry(SINGLE_RECORD_OFFSET, version);
+  }
+
+  /** Returns the last version of {@link #withSingleRecord}, or 0. */
+  public long findSingleRecordVersion() {
+    return lastVersions.getOrDefault(SINGLE_RECORD_OFFSET, 0L);
   }
 
   public CatalogHistory merge(CatalogHistory other) {

@@ -3,12 +3,9 @@ package dev.trivet.storage;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
-import dev.trivet.io.Futures;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The cluster and the committed catalog entries that a node's data directories know of. Each
@@ -16,7 +13,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class HistoryFile {
   public static final String FILE_NAME = "history";
-  private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
 
   private final List<Disk> disks;
   private final AtomicReference<CatalogHistory> history;
@@ -88,26 +84,9 @@ public final class HistoryFile {
   /** Concurrent updates share one write. Returns whether any copy is current. */
   private synchronized boolean writeCopies() {
     CatalogHistory current = getHistory();
-    if (!current.equals(writtenHistory)) {
-      List<Boolean> results =
-          Futures.awaitAll(
-              disks.stream()
-                  .map(disk -> Futures.supplyAsync(() -> writeCopy(disk, current)))
-                  .toList());
-      if (results.contains(true)) {
-        writtenHistory = current;
-      }
+    if (!current.equals(writtenHistory) && RecordFiles.tryWriteCopies(disks, FILE_NAME, current)) {
+      writtenHistory = current;
     }
     return current.equals(writtenHistory);
-  }
-
-  private static boolean writeCopy(Disk disk, CatalogHistory copy) {
-    try {
-      RecordFiles.writeRecord(disk, FILE_NAME, copy);
-      return true;
-    } catch (TrivetException e) {
-      LOG.warn("could not record the catalog's history in {}: {}", disk.getRoot(), e.getMessage());
-      return false;
-    }
   }
 }

@@ -3,10 +3,12 @@ package dev.trivet.storage;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Serialization;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +28,32 @@ public final class RecordFiles {
             .putInt(Checksums.compute(body, 0, body.length))
             .array();
     disk.replaceFile(name, bytes, new IoAccount());
+  }
+
+  /** Replaces the file on all {@code disks} concurrently, and throws if none has stored it. */
+  static void writeCopies(List<Disk> disks, String name, Record value) {
+    if (!tryWriteCopies(disks, name, value)) {
+      throw new TrivetException(SqlState.IO_ERROR, "no disk has stored the file " + name);
+    }
+  }
+
+  /** Like {@link #writeCopies}, but returns whether any disk has stored the file. */
+  static boolean tryWriteCopies(List<Disk> disks, String name, Record value) {
+    return Futures.awaitAll(
+            disks.stream()
+                .map(disk -> Futures.supplyAsync(() -> tryWriteRecord(disk, name, value)))
+                .toList())
+        .contains(true);
+  }
+
+  private static boolean tryWriteRecord(Disk disk, String name, Record value) {
+    try {
+      writeRecord(disk, name, value);
+      return true;
+    } catch (TrivetException e) {
+      LOG.warn("could not write {}: {}", disk.getRoot().resolve(name), e.getMessage());
+      return false;
+    }
   }
 
   /** Returns nothing if the file is missing, or if it is unreadable, which is logged. */

@@ -24,6 +24,7 @@ import dev.trivet.storage.StorageMessages.ListLegacyLoads;
 import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StorageMessages.PreserveLegacyLoads;
 import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.StorageMessages.RecordRemoval;
 import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StorageMessages.SealLoad;
 import java.util.List;
@@ -37,6 +38,7 @@ import java.util.stream.Stream;
 /** A worker's table data: it serves scans and the requests of {@link StorageMessages}. */
 public final class Storage implements AutoCloseable {
   private final HistoryFile historyFile;
+  private final RemovalVersionFile removalFile;
   private final RoundFence fence = new RoundFence();
   private final Semaphore confirmationPermits =
       new Semaphore(SectionVerifier.MAX_CONFIRMATION_BYTES, true);
@@ -71,6 +73,7 @@ public final class Storage implements AutoCloseable {
     IoAccount loadAccount = BackgroundAccounts.createForLoads();
     IoAccount maintenanceAccount = BackgroundAccounts.createForMaintenance();
     historyFile = new HistoryFile(disks);
+    removalFile = new RemovalVersionFile(disks);
     store = new SectionStore(diskSet, memory);
     legacyLoads = new LegacyLoads(store, disks);
     if (needsAdmission && !legacyLoads.listLoadIds().isEmpty()) {
@@ -111,6 +114,7 @@ public final class Storage implements AutoCloseable {
     transport.register(ConfirmLoad.class, this::confirmLoad);
     transport.registerAction(
         RecordHistory.class, request -> historyFile.addEntries(request.history()));
+    transport.registerAction(RecordRemoval.class, removalFile::recordRemoval);
     transport.registerAction(ReleaseForeignFiles.class, this::releaseForeignFiles);
     Scrubber scrubber = new Scrubber(store, disks, Clock.getSystemClock());
     backgroundThreads =
@@ -200,7 +204,8 @@ public final class Storage implements AutoCloseable {
         legacyLoads.listVisibleLoads(),
         staging.listLoadIds(),
         historyFile.getHistory(),
-        diskSet.getFreeBytes());
+        diskSet.getFreeBytes(),
+        removalFile.getVersion());
   }
 
   private Inventory beginRound(BeginRound request) {
@@ -221,6 +226,7 @@ public final class Storage implements AutoCloseable {
   private void releaseForeignFiles(ReleaseForeignFiles request) {
     request.loadIds().forEach(this::deleteLoad);
     historyFile.replaceHistory(request.history());
+    removalFile.replaceVersion(request.history().findLastVersion());
   }
 
   private void deleteLoad(long loadId) {

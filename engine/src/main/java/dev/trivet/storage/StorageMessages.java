@@ -86,6 +86,9 @@ public final class StorageMessages {
   /** Durably adds committed entries to the worker's {@link HistoryFile}. */
   public record RecordHistory(CatalogHistory history) implements Request<Void> {}
 
+  /** Advances the {@link RemovalVersionFile}. Fails if that is below {@code requiredVersion}. */
+  public record RecordRemoval(long requiredVersion, long version) implements Request<Void> {}
+
   /**
    * Deletes loads of other histories, and has the worker forget all entries but {@code history}.
    */
@@ -132,7 +135,17 @@ public final class StorageMessages {
       List<LoadInventory> loads,
       List<Long> stagedLoadIds,
       CatalogHistory history,
-      long freeBytes) {}
+      long freeBytes,
+      long removalVersion) {
+    /** Describes a worker that has recorded no removal. */
+    public Inventory(
+        List<LoadInventory> loads,
+        List<Long> stagedLoadIds,
+        CatalogHistory history,
+        long freeBytes) {
+      this(loads, stagedLoadIds, history, freeBytes, 0);
+    }
+  }
 
   /**
    * What a worker stores of one load.

@@ -32,7 +32,6 @@ final class CatalogEditor {
   private final List<Change.VerifyLabel> verifiedLabels = new ArrayList<>();
   private final long version;
   private final long entryId;
-  private final CatalogHistory history;
   private final Map<String, Table> tables;
   private final Map<String, View> views;
   private final Map<String, User> users;
@@ -41,6 +40,8 @@ final class CatalogEditor {
   private final List<LoadRecord> loadHistory;
   private Map<String, LabelCommit> labels;
   private List<String> foreignNodeIds;
+  private CatalogHistory history;
+  private long removalVersion;
   private @Nullable Placement placement;
   private @Nullable String skippedLabel;
   private boolean hasDeletedRows;
@@ -59,6 +60,7 @@ final class CatalogEditor {
     runningLoads = new HashMap<>(state.runningLoads());
     loadHistory = new ArrayList<>(state.loadHistory());
     labels = state.labels();
+    removalVersion = state.removalVersion();
   }
 
   static Table getTable(Map<String, Table> tables, long tableId) {
@@ -78,6 +80,9 @@ final class CatalogEditor {
         placement = set.placement();
       }
       case Change.SetForeignNodes set -> foreignNodeIds = set.nodeIds();
+      case Change.ConfirmRemoval confirm ->
+          removalVersion = Math.max(removalVersion, confirm.version());
+      case Change.MarkSingleRecord _ -> history = history.withSingleRecord(version);
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
       case Change.Require require -> require.preconditions().forEach(this::addPrecondition);
@@ -135,7 +140,8 @@ final class CatalogEditor {
         Map.copyOf(replicaMaps),
         Map.copyOf(runningLoads),
         List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
-        labels);
+        labels,
+        removalVersion);
   }
 
   private void addPrecondition(Precondition precondition) {

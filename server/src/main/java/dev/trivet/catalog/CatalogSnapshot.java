@@ -57,7 +57,8 @@ public final class CatalogSnapshot implements AutoCloseable {
             replicaMaps,
             Map.of(),
             List.of(),
-            Map.of());
+            Map.of(),
+            0);
     return new CatalogSnapshot(state, () -> {});
   }
 

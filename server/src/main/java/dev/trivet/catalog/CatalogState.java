@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaMaps the maps that loads refer to, by id
  * @param loadHistory the most recent finished loads, oldest first
  * @param labels every committed label
+ * @param removalVersion the last version that removed loads and that two workers have confirmed
  */
 public record CatalogState(
     long version,
@@ -36,7 +37,8 @@ public record CatalogState(
     Map<Long, ReplicaMap> replicaMaps,
     Map<Long, LoadRecord> runningLoads,
     List<LoadRecord> loadHistory,
-    Map<String, LabelCommit> labels) {
+    Map<String, LabelCommit> labels,
+    long removalVersion) {
   public static final CatalogState EMPTY =
       new CatalogState(
           0,
@@ -49,7 +51,8 @@ public record CatalogState(
           Map.of(),
           Map.of(),
           List.of(),
-          Map.of());
+          Map.of(),
+          0);
 
   /**
    * The version that committed a label, its first load, and the tables of all its loads.
@@ -175,7 +178,8 @@ public record CatalogState(
         allMaps,
         runningLoads,
         loadHistory,
-        labels);
+        labels,
+        removalVersion);
   }
 
   /** Returns a transaction's view of its uncommitted {@code changes}. */

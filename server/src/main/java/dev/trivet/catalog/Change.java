@@ -27,6 +27,12 @@ public sealed interface Change {
   /** Records that exactly {@code nodeIds} know of entries that this catalog lacks. */
   record SetForeignNodes(List<String> nodeIds) implements Change {}
 
+  /** Records that two workers have stored {@code version}, whose entry removed loads. */
+  record ConfirmRemoval(long version) implements Change {}
+
+  /** Marks in the history that fewer than two workers have recorded an earlier entry. */
+  record MarkSingleRecord() implements Change {}
+
   /** Rejects the entry unless the placement is at {@code epoch}. */
   record RequireEpoch(long epoch) implements Change {}
 

@@ -103,27 +103,43 @@ class CoordinatorRollbackTest extends LoadFixture {
     Thread.sleep(InProcessOptions.QUICK_FAILURES.failureTimeout().multipliedBy(2));
 
     assertScansFail(SqlState.CANNOT_CONNECT_NOW, COORDINATOR);
-    executeSql("CALL trivet.retire_workers('worker-0', 'worker-1')");
+    executeSql("CALL trivet.retire_workers('worker-0')");
+    assertThatThrownBy(() -> executeSql("TABLE t")).hasMessageContaining("[worker-1]");
+    executeSql("CALL trivet.retire_workers('worker-1')");
     commitLoad(0);
     assertLoads(0);
   }
 
   @Test
+  void lostDefinitionIsNoticedAlthoughOnlyOneWorkerRan() throws Exception {
+    loseDefinitionWithout(List.of("worker-1"));
+
+    assertThatThrownBy(() -> executeSql("TABLE t"))
+        .hasMessageContaining("[worker-0] have files of a newer");
+    executeSql("CALL trivet.release_foreign_files()");
+    assertLoads(0);
+  }
+
+  @Test
   void lostDefinitionIsNoticedAlthoughNoWorkerRan() throws Exception {
-    startClusterWithTable(InProcessOptions.ofWorkers(2));
-    commitLoad(0);
-    cluster.getWorkerIds().forEach(cluster::killNode);
-    saveRunningCatalog();
-    executeSql("DROP TABLE t");
-    cluster.killNode(COORDINATOR);
-    restoreDisks(COORDINATOR);
-    cluster.getNodeIds().forEach(cluster::startNode);
-    cluster.waitUntilReady();
+    loseDefinitionWithout(List.of("worker-0", "worker-1"));
 
     ExpectedFailure.assertBugShows(
         301,
         "Expecting code to raise",
         () -> assertThatThrownBy(() -> executeSql("TABLE t")).isInstanceOf(SQLException.class));
+  }
+
+  private void loseDefinitionWithout(List<String> downIds) throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    downIds.forEach(cluster::killNode);
+    saveRunningCatalog();
+    executeSql("ALTER TABLE t RENAME TO renamed");
+    cluster.getNodeIds().stream().filter(id -> !downIds.contains(id)).forEach(cluster::killNode);
+    restoreDisks(COORDINATOR);
+    cluster.getNodeIds().forEach(cluster::startNode);
+    cluster.waitUntilReady();
   }
 
   private void saveRunningCatalog() throws IOException {

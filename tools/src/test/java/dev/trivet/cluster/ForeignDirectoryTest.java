@@ -8,7 +8,6 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -176,7 +175,50 @@ class ForeignDirectoryTest extends LoadFixture {
     executeSql("DROP TABLE t");
     List<Path> files = restoreWorkers(cluster.getWorkerIds());
 
-    ExpectedFailure.assertBugShows(280, "did not.*\\.data", () -> startWorkersAndAssertKept(files));
+    startWorkersAndAssertKept(files);
+    releaseFiles();
+    assertThat(files).isNotEmpty().noneMatch(Files::exists);
+  }
+
+  /** A commit gives the first two restored workers the newest history before the third starts. */
+  @Test
+  void restoredSourcesOfARewriteOutlastACommitAndALateWorker() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    commitLoad(0);
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    executeSql("CALL trivet.split_buckets()");
+    InProcessCluster.waitUntil(
+        "the load is rewritten", new ResizeClient(cluster.getUrl())::isBalanced);
+    Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+    InProcessCluster.waitUntil(
+        "the rewrite is confirmed", () -> catalog.getLocalState().removalVersion() > 0);
+    List<Path> files = restoreWorkers(cluster.getWorkerIds());
+
+    for (String nodeId : List.of("worker-0", "worker-1")) {
+      cluster.startNode(nodeId);
+      InProcessCluster.waitUntil(nodeId + " is up", () -> hasState(nodeId, "catching_up"));
+    }
+    executeSql("CREATE TABLE later (i int)");
+    cluster.startNode("worker-2");
+
+    InProcessCluster.waitUntil(
+        "the restore is noticed or undone",
+        () -> catalog.getLocalState().isBehind() || !files.stream().allMatch(Files::exists));
+    assertThat(files).isNotEmpty().allMatch(Files::exists);
+  }
+
+  @Test
+  void workersThatMissRemovalsInTurnAreNoSignOfARestore() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    for (String nodeId : cluster.getWorkerIds()) {
+      commitLoad(0);
+      cluster.killNode(nodeId);
+      executeSql("TRUNCATE t");
+      restartNode(nodeId);
+      waitForExactlyTwoCopies();
+      assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
+    }
   }
 
   @Test

@@ -38,7 +38,8 @@ class EarlierReleaseLabelTest {
             Map.of(),
             Map.of(),
             List.of(),
-            labels);
+            labels,
+            0);
 
     ExpectedFailure.assertBugShows(
         84,

@@ -4,7 +4,6 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
-import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -16,10 +15,8 @@ import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -94,51 +91,8 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
   /** Returns the workers with foreign files. The arguments must have been read in their order. */
   Set<String> findWorkers(CatalogState earlier, ClusterInventory inventory, CatalogState state) {
     Set<String> nodeIds = new TreeSet<>(inventory.findForeignNodes(state.history()));
-    nodeIds.addAll(findRestoredWorkers(earlier, inventory, state));
+    nodeIds.addAll(new RestoredWorkers(earlier, inventory, state).findForeignWorkers());
     return nodeIds;
-  }
-
-  /**
-   * Returns the workers that have been restored without this catalog, and on which it would delete
-   * loads. They lack a confirmed start, as a worker that was merely down does too. So they count
-   * only if the workers that confirmed it may be among them, or if rows are missing that their
-   * loads may hold.
-   */
-  private static List<String> findRestoredWorkers(
-      CatalogState earlier, ClusterInventory inventory, CatalogState state) {
-    List<Long> startOffsets = earlier.history().listConfirmedStarts();
-    List<String> outdatedIds =
-        inventory.replies().entrySet().stream()
-            .filter(
-                reply ->
-                    !reply.getValue().history().lastVersions().keySet().containsAll(startOffsets))
-            .map(Map.Entry::getKey)
-            .toList();
-    if (outdatedIds.isEmpty()) {
-      return outdatedIds;
-    }
-    Map<Long, StoredLoad> loads = state.getStoredLoads();
-    Set<Long> usedIds = new HashSet<>(loads.keySet());
-    usedIds.addAll(state.runningLoads().keySet());
-    List<String> nodeIds =
-        inventory.loadsByNode().entrySet().stream()
-            .filter(stored -> !usedIds.containsAll(stored.getValue().keySet()))
-            .map(Map.Entry::getKey)
-            .filter(outdatedIds::contains)
-            .toList();
-    Placement placement = Objects.requireNonNull(state.placement());
-    int replicaCount = placement.getReplicaCount();
-    long absentCount =
-        placement.getNodeIds().stream().filter(id -> !inventory.replies().containsKey(id)).count();
-    Set<Long> listedIds = earlier.getStoredLoads().keySet();
-    int currentCount = inventory.replies().size() - outdatedIds.size();
-    boolean isRestored =
-        currentCount == 0
-            || (nodeIds.size() + absentCount >= replicaCount && currentCount < replicaCount)
-            || loads.values().stream()
-                .anyMatch(
-                    load -> listedIds.contains(load.loadId()) && lacksSection(load, inventory));
-    return isRestored ? nodeIds : List.of();
   }
 
   /** The other catalog may have merged or rewritten the missing sections into its own loads. */
@@ -171,7 +125,7 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
     }
   }
 
-  private static boolean lacksSection(StoredLoad load, ClusterInventory inventory) {
+  static boolean lacksSection(StoredLoad load, ClusterInventory inventory) {
     return !load.buckets().stream().allMatch(inventory.getHolders(load.loadId())::containsKey);
   }
 

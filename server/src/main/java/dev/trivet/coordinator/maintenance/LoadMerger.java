@@ -229,7 +229,7 @@ record LoadMerger(
                       merged,
                       replicas.getReplicaMap(),
                       unaffectedIds)));
-      transactions.recordCommit(version, replicas.streamHolderIds());
+      transactions.recordCommit(version, replicas.streamHolderIds(), true);
       return true;
     }
   }

@@ -19,6 +19,7 @@ import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.StorageMessages.RecordRemoval;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -197,6 +199,11 @@ public final class Maintenance implements AutoCloseable {
     var _ = node.getTransport().callAll(nodeIds, new RecordHistory(state.history()));
   }
 
+  private void distributeRemovalVersion(RestoredWorkers restored) {
+    RecordRemoval request = new RecordRemoval(0, restored.state().version());
+    var _ = node.getTransport().callAll(restored.findLaggingWorkers(), request);
+  }
+
   private static boolean hasMovedReplicas(CatalogState earlier, CatalogState later) {
     Map<Long, StoredLoad> laterLoads = later.getStoredLoads();
     return !Objects.equals(earlier.placement(), later.placement())
@@ -217,6 +224,7 @@ public final class Maintenance implements AutoCloseable {
     private @Nullable Inputs settledInputs;
     private int skippedRoundCount;
     private boolean isCatalogComplete;
+    private List<String> suspectedIds = List.of();
 
     void runRound() {
       List<WorkerStatus> workers = membership.getUpWorkers();
@@ -247,6 +255,18 @@ public final class Maintenance implements AutoCloseable {
       }
     }
 
+    /** Returns the workers on which this round deletes nothing. */
+    private List<String> findProtectedWorkers(RestoredWorkers restored) {
+      List<String> nodeIds = restored.findSuspectedWorkers();
+      if (!suspectedIds.containsAll(nodeIds)) {
+        LOG.warn(
+            "workers {} may have been restored from a backup; they keep their unused files while other workers or sections are missing",
+            nodeIds);
+      }
+      suspectedIds = nodeIds;
+      return Stream.concat(nodeIds.stream(), restored.state().foreignNodeIds().stream()).toList();
+    }
+
     /**
      * The inventory follows the snapshot and the poll, so it shows every intact section of their
      * loads.
@@ -268,6 +288,9 @@ public final class Maintenance implements AutoCloseable {
           return false;
         }
         distributeHistory(checked, inventory);
+        RestoredWorkers restored = new RestoredWorkers(snapshot.getState(), inventory, checked);
+        List<String> protectedIds = findProtectedWorkers(restored);
+        distributeRemovalVersion(restored);
         collector.abortLoads(activity);
         repairer.runRepairs(round, repairs);
         boolean isCollected =
@@ -275,7 +298,7 @@ public final class Maintenance implements AutoCloseable {
                 round,
                 snapshot.getState(),
                 activity,
-                inventory.excludeSections(checked.foreignNodeIds()),
+                inventory.excludeSections(protectedIds),
                 repairs.loadIds());
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
         // With two workers away, a source may be unreadable.
@@ -291,7 +314,7 @@ public final class Maintenance implements AutoCloseable {
         }
         return repairs.loadIds().isEmpty()
             && isCollected
-            && checked.foreignNodeIds().isEmpty()
+            && protectedIds.isEmpty()
             && inventory.getNodeIds().size() == workers.size();
       }
     }

@@ -42,6 +42,10 @@ public final class RollbackGuard implements AutoCloseable {
   private final RaftCatalog catalog;
   private final Membership membership;
   private final Set<Long> verifiedIncarnations = ConcurrentHashMap.newKeySet();
+
+  /** Includes retired ones: the retirement of one worker must not hide the other's record. */
+  private final Set<String> awaitedIds = ConcurrentHashMap.newKeySet();
+
   private final PeriodicTask checks;
   private volatile boolean hasChecked;
   private volatile boolean needsConfirmation;
@@ -100,6 +104,7 @@ public final class RollbackGuard implements AutoCloseable {
         }
       }
       verifiedIncarnations.add(transport.getIncarnation());
+      awaitedIds.clear();
       hasChecked = true;
     }
     if (needsConfirmation) {
@@ -160,7 +165,10 @@ public final class RollbackGuard implements AutoCloseable {
       Set<String> foreignIds =
           new ForeignFiles(catalog, membership, transport)
               .findWorkers(earlier, inventory, snapshot.getState());
-      if (foreignIds.size() >= snapshot.getPlacement().getReplicaCount()) {
+      long singleRecordVersion = snapshot.getState().history().findSingleRecordVersion();
+      if (foreignIds.size() >= snapshot.getPlacement().getReplicaCount()
+          || inventory.replies().values().stream()
+              .anyMatch(reply -> reply.history().findSingleRecordVersion() > singleRecordVersion)) {
         throw new TrivetException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             CatalogState.describeForeignNodes(foreignIds));
@@ -169,17 +177,20 @@ public final class RollbackGuard implements AutoCloseable {
     }
   }
 
-  private static void checkUncomparedWorkers(
+  private void checkUncomparedWorkers(
       Placement placement, Collection<String> comparedIds, Collection<String> foreignIds) {
-    Set<String> nodeIds = new TreeSet<>(placement.getNodeIds());
+    awaitedIds.addAll(placement.getNodeIds());
+    placement.replacedNodeIds().forEach(awaitedIds::remove);
+    Set<String> nodeIds = new TreeSet<>(awaitedIds);
     comparedIds.forEach(nodeIds::remove);
-    placement.replacedNodeIds().forEach(nodeIds::remove);
     nodeIds.addAll(foreignIds);
-    if (nodeIds.size() >= placement.getReplicaCount()) {
+    boolean mayHaveCommit = nodeIds.size() >= placement.getReplicaCount();
+    nodeIds.removeIf(nodeId -> !placement.isMember(nodeId));
+    if (mayHaveCommit && !nodeIds.isEmpty()) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW,
           ("coordinators have restarted, and workers %s may know of commits that the catalog lacks:"
-                  + " start or retire those that are down")
+                  + " start or retire those that are down, and restore or release the foreign files of the others")
               .formatted(nodeIds));
     }
   }

@@ -1,10 +1,15 @@
 package dev.trivet.coordinator.transaction;
 
+import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Table;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.StorageMessages.RecordRemoval;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
-/** Records a commit without loads on workers, so that they reveal a catalog that has lost it. */
+/** Records commits on workers, so that a rollback of the catalog or of the workers is noticed. */
 public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
   private static final long TIMEOUT_MILLIS = 2000;
 
@@ -22,13 +27,8 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
    * enough have answered.
    */
   public boolean recordOnAnyWorkers(CatalogState state, RecordHistory request) {
-    Placement placement = Objects.requireNonNull(state.placement());
-    List<String> nodeIds =
-        placement.getNodeIds().stream()
-            .filter(nodeId -> !placement.replacedNodeIds().contains(nodeId))
-            .filter(nodeId -> !state.foreignNodeIds().contains(nodeId) && isUsable.test(nodeId))
-            .toList();
-    int copyCount = placement.getReplicaCount();
+    List<String> nodeIds = listUsableWorkers(state);
+    int copyCount = Objects.requireNonNull(state.placement()).getReplicaCount();
     List<String> firstIds = nodeIds.stream().limit(copyCount + 1L).toList();
     return Futures.await(
             sendRecord(firstIds, request, copyCount)
@@ -37,8 +37,55 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
             sendRecord(nodeIds.stream().filter(isUsable).toList(), request, copyCount));
   }
 
+  /** Returns whether {@code change} takes a load of {@code table} out of the catalog. */
+  static boolean removesLoads(Change change, Table table) {
+    return switch (change) {
+      case Change.DropTable drop -> drop.tableId() == table.id() && !table.loads().isEmpty();
+      case Change.TruncateTable truncate ->
+          truncate.tableId() == table.id() && !table.loads().isEmpty();
+      case Change.DeleteRows delete ->
+          delete.tableId() == table.id()
+              && table.loads().stream()
+                  .anyMatch(
+                      load ->
+                          delete.rowCounts().getOrDefault(load.loadId(), 0L)
+                              == load.getLiveRowCount());
+      default -> false;
+    };
+  }
+
+  /** Records a commit without loads. If only one worker can, its record counts as two. */
+  void recordDefinition(Catalog catalog, RecordHistory request) {
+    CatalogState state = catalog.getLocalState();
+    if (!recordOnAnyWorkers(state, request) && !listUsableWorkers(state).isEmpty()) {
+      long version = catalog.commitChanges(List.of(new Change.MarkSingleRecord()));
+      RecordHistory marked = new RecordHistory(request.history().withSingleRecord(version));
+      var _ = Futures.await(sendRecord(listUsableWorkers(state), marked, 1));
+    }
+  }
+
+  /** Leaves the evidence that reveals workers which are restored to before {@code version}. */
+  void recordRemoval(Catalog catalog, long version) {
+    CatalogState state = catalog.getLocalState();
+    if (Futures.await(
+        sendRecord(
+            listUsableWorkers(state),
+            new RecordRemoval(state.removalVersion(), version),
+            Objects.requireNonNull(state.placement()).getReplicaCount()))) {
+      catalog.commitChanges(List.of(new Change.ConfirmRemoval(version)));
+    }
+  }
+
+  private List<String> listUsableWorkers(CatalogState state) {
+    Placement placement = Objects.requireNonNull(state.placement());
+    return placement.getNodeIds().stream()
+        .filter(nodeId -> !placement.replacedNodeIds().contains(nodeId))
+        .filter(nodeId -> !state.foreignNodeIds().contains(nodeId) && isUsable.test(nodeId))
+        .toList();
+  }
+
   private CompletableFuture<Boolean> sendRecord(
-      List<String> nodeIds, RecordHistory request, int copyCount) {
+      List<String> nodeIds, Request<Void> request, int copyCount) {
     AtomicInteger missingCount = new AtomicInteger(copyCount);
     CompletableFuture<Boolean> isRecorded = new CompletableFuture<>();
     CompletableFuture<?>[] replies =

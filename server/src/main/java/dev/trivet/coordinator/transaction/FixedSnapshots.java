@@ -72,7 +72,8 @@ final class FixedSnapshots {
         maps,
         fixed.runningLoads(),
         fixed.loadHistory(),
-        fixed.labels());
+        fixed.labels(),
+        fixed.removalVersion());
   }
 
   private static boolean differsOnlyByMerges(Table seen, Table current) {

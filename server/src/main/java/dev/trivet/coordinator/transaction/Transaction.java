@@ -48,6 +48,7 @@ public final class Transaction implements AutoCloseable {
   /** The groups that later loads may join: those staged since the last DDL. */
   private final Map<GroupKey, LoadGroup> openGroups = new HashMap<>();
 
+  private final List<Change> definitionChanges = new ArrayList<>();
   private final List<LoadGroup> groups = new ArrayList<>();
   private final ReadSet readSet = new ReadSet();
   private final LabeledLoads labeledLoads = new LabeledLoads();
@@ -331,9 +332,12 @@ public final class Transaction implements AutoCloseable {
     try {
       if (!stagedChanges.isEmpty()) {
         rowChanges.forEach(RowChange::applyTranslation);
+        boolean removesLoads = removesLoads();
         long version = commitEntry();
         transactions.recordCommit(
-            version, loads.stream().filter(Load::isStaged).flatMap(Load::streamHolderIds));
+            version,
+            loads.stream().filter(Load::isStaged).flatMap(Load::streamHolderIds),
+            removesLoads);
         loads.stream()
             .filter(Load::isStaged)
             .forEach(load -> transactions.releaseLoad(load.getRecord().loadId()));
@@ -400,6 +404,15 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  private boolean removesLoads() {
+    Collection<Table> tables = catalog.getLocalState().tables().values();
+    return Stream.concat(
+            definitionChanges.stream(), rowChanges.stream().map(RowChange::createChange))
+        .anyMatch(
+            change ->
+                tables.stream().anyMatch(table -> CommitRecorder.removesLoads(change, table)));
+  }
+
   /** Needs a quorum, so a commit without one is refused and not left with an unknown outcome. */
   private CommitCheck checkLatestState() {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
@@ -434,6 +447,7 @@ public final class Transaction implements AutoCloseable {
       CatalogState _ = snapshot.getState().applyChanges(List.of(change));
     }
     stagedChanges.add(() -> change);
+    definitionChanges.add(change);
     openGroups.clear();
   }
 

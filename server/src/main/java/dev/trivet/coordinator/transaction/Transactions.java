@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -110,22 +111,33 @@ public final class Transactions {
    * Has the workers that store the loads of this process's entry {@code version} record it. A copy
    * of the catalog from before the entry would otherwise abort those loads and delete their files.
    * Never throws, because the entry has committed.
+   *
+   * @param removesLoads whether the entry has taken loads out of the catalog
    */
-  public void recordCommit(long version, Stream<String> nodeIds) {
+  public void recordCommit(long version, Stream<String> nodeIds, boolean removesLoads) {
     CatalogState state = catalog.getLocalState();
     RecordHistory request =
         new RecordHistory(state.history().withEntry(catalog.getIdOffset(), version));
     Map<String, RecordHistory> requests =
         nodeIds.distinct().collect(Collectors.toMap(nodeId -> nodeId, _ -> request));
     state.foreignNodeIds().forEach(requests::remove);
+    CommitRecorder recorder = new CommitRecorder(transport, membership::isUp);
+    Runnable writeRecords =
+        () -> {
+          if (requests.isEmpty()) {
+            recorder.recordDefinition(catalog, request);
+          } else {
+            WorkerReplies.callWorkers(transport, membership, requests);
+          }
+          if (removesLoads) {
+            recorder.recordRemoval(catalog, version);
+          }
+        };
     try {
-      if (requests.isEmpty()) {
-        new CommitRecorder(transport, membership::isUp).recordOnAnyWorkers(state, request);
-      } else {
-        WorkerReplies.callWorkers(transport, membership, requests);
-      }
+      // On another thread, so that a statement's cancellation ends only the wait.
+      Futures.await(CompletableFuture.runAsync(writeRecords, Thread::startVirtualThread));
     } catch (TrivetException _) {
-      // The statement was canceled. The leader's next round records the entry.
+      // The statement was canceled, or the quorum is lost. A later round records the entry.
     }
   }
 

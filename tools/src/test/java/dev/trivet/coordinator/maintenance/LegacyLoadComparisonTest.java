@@ -151,7 +151,8 @@ class LegacyLoadComparisonTest {
             Map.of(1L, ReplicaMap.of(1, placement.replicas())),
             Map.of(),
             List.of(),
-            Map.of());
+            Map.of(),
+            0);
     return placement.getNodeIds().stream()
         .map(new LegacyLoadComparison(state, inventories)::getVerdict)
         .toList();
