@@ -1,5 +1,13 @@
 package dev.trivet.loader;
 
+import static java.util.Objects.requireNonNull;
+import org.postgresql.util.HostSpec;
+import org.postgresql.hostchooser.HostRequirement;
+import org.postgresql.hostchooser.HostChooserFactory;
+import org.postgresql.hostchooser.CandidateHost;
+import org.postgresql.Driver;
+import java.util.stream.IntStream;
+import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
@@ -21,6 +29,7 @@ import org.postgresql.util.PSQLException;
 
 /** A libpq connection URL, which may list several hosts, in the form that pgjdbc takes. */
 public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
+  private static final String JDBC_PREFIX = "jdbc:postgresql://";
   private static final Pattern URL =
       Pattern.compile(
           "postgres(?:ql)?://(?<user>[^:@/]+)(?::(?<password>[^@/]*))?@(?<hosts>[^@/?]+)"
@@ -51,9 +60,7 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
                 parameters.put(
                     decodePercent(parts[0]), parts.length == 1 ? "true" : decodePercent(parts[1])));
     return new SqlUrl(
-        "jdbc:postgresql://%s/%s"
-            .formatted(
-                matcher.group("hosts"), Objects.toString(matcher.group("database"), "trivet")),
+        JDBC_PREFIX + matcher.group("hosts") + "/" + Objects.toString(matcher.group("database"), "trivet"),
         LibpqSettings.translate(parameters, System.getenv()));
   }
 
@@ -95,18 +102,44 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
     } else if (socketTimeoutSeconds <= 0) {
       PGProperty.SOCKET_TIMEOUT.set(driverProperties, DEFAULT_LOGIN_TIMEOUT_SECONDS);
     }
-    // pgjdbc spends one connectTimeout on all hosts, so a silent one would leave the next 1 ms.
-    long connectSeconds = PGProperty.CONNECT_TIMEOUT.getInt(driverProperties);
-    if (connectSeconds > 0) {
-      long otherHostCount = jdbcUrl.chars().filter(character -> character == ',').count();
-      connectSeconds += otherHostCount * PGProperty.SOCKET_TIMEOUT.getInt(driverProperties);
-      PGProperty.CONNECT_TIMEOUT.set(
-          driverProperties, Math.clamp(connectSeconds, 1, Integer.MAX_VALUE / 1000));
-    }
-    Connection connection = DriverManager.getConnection(jdbcUrl, driverProperties);
+    Connection connection = connectToAnyHost(driverProperties);
     connection.setNetworkTimeout(
         Runnable::run, Math.clamp(socketTimeoutSeconds * 1000L, 0, Integer.MAX_VALUE));
     return connection;
+  }
+
+  /**
+   * Tries the hosts in pgjdbc's order, but each in its own call. pgjdbc spends one connectTimeout
+   * on all hosts of a URL, so a silent one would leave the next 1 ms.
+   */
+  private Connection connectToAnyHost(Properties driverProperties) throws SQLException {
+    String databasePath = jdbcUrl.substring(jdbcUrl.indexOf('/', JDBC_PREFIX.length()));
+    Iterator<CandidateHost> hosts =
+        HostChooserFactory.createHostChooser(parseHosts(), HostRequirement.any, driverProperties)
+            .iterator();
+    while (true) {
+      try {
+        return DriverManager.getConnection(
+            JDBC_PREFIX + hosts.next().hostSpec + databasePath, driverProperties);
+      } catch (SQLException error) {
+        if (!hosts.hasNext()) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  private HostSpec[] parseHosts() {
+    Properties parsed = Driver.parseURL(jdbcUrl, null);
+    if (parsed == null) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE, "invalid host, port or database in " + jdbcUrl);
+    }
+    String[] hosts = requireNonNull(PGProperty.PG_HOST.getOrDefault(parsed)).split(",", -1);
+    String[] ports = requireNonNull(PGProperty.PG_PORT.getOrDefault(parsed)).split(",", -1);
+    return IntStream.range(0, hosts.length)
+        .mapToObj(index -> new HostSpec(hosts[index], Integer.parseInt(ports[index])))
+        .toArray(HostSpec[]::new);
   }
 
   public @Nullable String getPassword() {

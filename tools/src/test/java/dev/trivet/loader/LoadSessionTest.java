@@ -37,13 +37,27 @@ class LoadSessionTest extends LoadTestBase {
   @Test
   void secondHostHasTimeForItsHandshake() throws IOException, SQLException {
     try (ServerSocket frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
-      String url =
-          cluster.getUrl().replace("@", "@127.0.0.1:" + frozen.getLocalPort() + ",")
-              + "?connect_timeout=5&sslmode=disable&socketFactory="
-              + DistantSocketFactory.class.getName();
-      try (Connection connection = SqlUrl.parse(url).connect()) {
-        assertThat(connection.isValid(0)).isTrue();
-      }
+      assertConnectsAfter(frozen);
+    }
+  }
+
+  @Test
+  void hostThatDropsHandshakesLeavesTheNextItsTimeout() throws IOException, SQLException {
+    // Linux queues backlog + 1 connections, and drops later SYN packets.
+    try (ServerSocket full = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket _ = new Socket(full.getInetAddress(), full.getLocalPort());
+        Socket _ = new Socket(full.getInetAddress(), full.getLocalPort())) {
+      assertConnectsAfter(full);
+    }
+  }
+
+  private void assertConnectsAfter(ServerSocket silentHost) throws SQLException {
+    String url =
+        cluster.getUrl().replace("@", "@127.0.0.1:" + silentHost.getLocalPort() + ",")
+            + "?connect_timeout=5&sslmode=disable&socketFactory="
+            + DistantSocketFactory.class.getName();
+    try (Connection connection = SqlUrl.parse(url).connect()) {
+      assertThat(connection.isValid(0)).isTrue();
     }
   }
 
