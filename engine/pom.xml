@@ -9,6 +9,11 @@
   <artifactId>trivet-engine</artifactId>
   <description>Everything that a worker runs: vectors, I/O, storage, plans and operators.</description>
 
+  <properties>
+    <!-- This module's test classes share no state, so ten cores get one test JVM. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.netty</groupId>

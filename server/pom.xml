@@ -9,6 +9,11 @@
   <artifactId>trivet-server</artifactId>
   <description>The coordinator: catalog, SQL, optimizer, query and load lifecycles, PostgreSQL protocol.</description>
 
+  <properties>
+    <!-- This module's test classes share no state, so ten cores get one test JVM. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.trivet</groupId>

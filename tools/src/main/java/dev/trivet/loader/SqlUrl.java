@@ -1,14 +1,7 @@
 package dev.trivet.loader;
 
-import static java.util.Objects.requireNonNull;
-import org.postgresql.util.HostSpec;
-import org.postgresql.hostchooser.HostRequirement;
-import org.postgresql.hostchooser.HostChooserFactory;
-import org.postgresql.hostchooser.CandidateHost;
-import org.postgresql.Driver;
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -18,13 +11,20 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
 import org.postgresql.PGProperty;
+import org.postgresql.hostchooser.CandidateHost;
+import org.postgresql.hostchooser.HostChooserFactory;
+import org.postgresql.hostchooser.HostRequirement;
+import org.postgresql.util.HostSpec;
 import org.postgresql.util.PSQLException;
 
 /** A libpq connection URL, which may list several hosts, in the form that pgjdbc takes. */
@@ -60,7 +60,10 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
                 parameters.put(
                     decodePercent(parts[0]), parts.length == 1 ? "true" : decodePercent(parts[1])));
     return new SqlUrl(
-        JDBC_PREFIX + matcher.group("hosts") + "/" + Objects.toString(matcher.group("database"), "trivet"),
+        JDBC_PREFIX
+            + matcher.group("hosts")
+            + "/"
+            + Objects.toString(matcher.group("database"), "trivet"),
         LibpqSettings.translate(parameters, System.getenv()));
   }
 

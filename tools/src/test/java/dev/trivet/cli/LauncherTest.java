@@ -26,8 +26,13 @@ class LauncherTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"M\\xc3\\xa4rz, März, LC_ALL, C", "M\\xc3\\xa4rz, März, LC_TIME, xx_XX.UTF-8", "M\\xe4rz, argument 1 is not valid UTF-8, LC_ALL, C"})
-  void readsArgumentsAsUtf8WithoutALocale(String argument, String expected, String variable, String locale, @TempDir Path home)
+  @CsvSource({
+    "M\\xc3\\xa4rz, März, LC_ALL, C",
+    "M\\xc3\\xa4rz, März, LC_TIME, xx_XX.UTF-8",
+    "M\\xe4rz, argument 1 is not valid UTF-8, LC_ALL, C"
+  })
+  void readsArgumentsAsUtf8WithoutALocale(
+      String argument, String expected, String variable, String locale, @TempDir Path home)
       throws Exception {
     String script =
         "cp -r ../bin \"$0\"; mkdir \"$0/lib\"; ! \"$0/bin/trivet\" \"$(printf \"$1\")\" 2>&1";
@@ -38,8 +43,8 @@ class LauncherTest {
     command.environment().put("TRIVET_JAVA_OPTIONS", "@" + options);
     command.environment().put("JAVA_HOME", System.getProperty("java.home"));
     command.environment().remove("LC_ALL");
-command.environment().put("LANG", "C.UTF-8");
-command.environment().put(variable, locale);
+    command.environment().put("LANG", "C.UTF-8");
+    command.environment().put(variable, locale);
     assertThat(Programs.runProgram(command)).contains(expected);
   }
 }
