@@ -8,31 +8,26 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Decides from unanswered pings that a worker has stalled. Its ping must be far older than two
- * kinds of recent delay: common ones, which an overloaded host or link causes for many workers and
- * which are forgotten in seconds, and outliers of a single worker, which are remembered for
- * minutes.
+ * Decides from unanswered pings that a worker has stalled. Its ping must be far older than the
+ * recent common delay, which an overloaded host or link causes for several workers and which is
+ * forgotten in seconds.
  */
 final class PingTracker {
   static final int TICKS_PER_FAILURE_TIMEOUT = 24;
-  static final int OUTLIER_HALF_LIFE_TICKS = 20 * TICKS_PER_FAILURE_TIMEOUT;
-  static final int INITIAL_TIMEOUT_TICKS = 12;
 
   /** A lone healthy worker of 240 on saturated hosts has taken up to 5 ticks to answer. */
   static final int MIN_TIMEOUT_TICKS = 8;
+
+  static final int LONG_STALL_TICKS = 16;
 
   private static final int COMMON_HALF_LIFE_TICKS = 8;
   private static final int PING_INTERVAL_TICKS = 2;
   private static final int TIMEOUT_PER_DELAY = 2;
 
-  /** Keeps the timeout after one worker's long pause at two thirds of the failure timeout. */
-  private static final int MAX_OUTLIER_DELAY_TICKS = 8;
-
   private final Map<String, Long> startTicks = new HashMap<>();
   private final Set<String> stalledIds = new HashSet<>();
+  private final Set<String> longStalledIds = new HashSet<>();
   private double commonDelayTicks;
-
-  private double outlierDelayTicks = (double) INITIAL_TIMEOUT_TICKS / TIMEOUT_PER_DELAY;
   private long tick;
   private long stallCount;
 
@@ -45,9 +40,7 @@ final class PingTracker {
     if (oldest.size() == 2) {
       commonDelayTicks = Math.max(commonDelayTicks, (double) (tick - oldest.getLast().getValue()));
     }
-    double timeoutTicks =
-        Math.max(
-            MIN_TIMEOUT_TICKS, TIMEOUT_PER_DELAY * Math.max(commonDelayTicks, outlierDelayTicks));
+    double timeoutTicks = Math.max(MIN_TIMEOUT_TICKS, TIMEOUT_PER_DELAY * commonDelayTicks);
     if (oldest.isEmpty()
         || tick - oldest.getFirst().getValue() < timeoutTicks
         || !stalledIds.add(oldest.getFirst().getKey())) {
@@ -57,10 +50,20 @@ final class PingTracker {
     return Optional.of(oldest.getFirst().getKey());
   }
 
-  /** Ages the recorded delays by one tick. */
+  /** Returns a stalled worker whose ping is {@link #LONG_STALL_TICKS} old, once for each stall. */
+  synchronized Optional<String> pollLongStall() {
+    Optional<String> nodeId =
+        stalledIds.stream()
+            .filter(id -> !longStalledIds.contains(id))
+            .filter(id -> tick - startTicks.getOrDefault(id, tick) >= LONG_STALL_TICKS)
+            .findAny();
+    nodeId.ifPresent(longStalledIds::add);
+    return nodeId;
+  }
+
+  /** Ages the common delay by one tick. */
   synchronized void decayDelays() {
     commonDelayTicks *= Math.pow(0.5, 1.0 / COMMON_HALF_LIFE_TICKS);
-    outlierDelayTicks *= Math.pow(0.5, 1.0 / OUTLIER_HALF_LIFE_TICKS);
   }
 
   synchronized boolean arePingsDue() {
@@ -72,16 +75,10 @@ final class PingTracker {
     return startTicks.putIfAbsent(nodeId, tick) == null;
   }
 
-  synchronized void endPing(String nodeId, boolean isAnswered) {
-    Long startTick = startTicks.remove(nodeId);
+  synchronized void endPing(String nodeId) {
+    startTicks.remove(nodeId);
     stalledIds.remove(nodeId);
-    if (isAnswered
-        && startTick != null
-        && tick - startTick >= TIMEOUT_PER_DELAY * commonDelayTicks) {
-      outlierDelayTicks =
-          Math.max(
-              outlierDelayTicks, Math.min(MAX_OUTLIER_DELAY_TICKS, (double) (tick - startTick)));
-    }
+    longStalledIds.remove(nodeId);
   }
 
   synchronized boolean isStalled(String nodeId) {

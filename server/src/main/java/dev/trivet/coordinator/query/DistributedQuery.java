@@ -20,12 +20,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs one query on the workers. After each run, its {@link RunOutcome} decides what follows. */
 final class DistributedQuery {
   private static final Logger LOG = LoggerFactory.getLogger(DistributedQuery.class);
+
+  /** So many stalls in one query indicate saturated hosts, on which restarts would starve it. */
+  private static final int MAX_SHORT_STALL_COUNT = 3;
 
   private final QueryRunner runner;
   private final QueryRequest request;
@@ -34,6 +39,7 @@ final class DistributedQuery {
   private final WorkerSelector selector;
   private final CrashCounter crashes;
   private final FailureCounter failures = new FailureCounter();
+  private final AtomicInteger stallCount = new AtomicInteger();
   private final PlanExecution execution;
   private PlanExecution.Resources resources;
   private double planningSeconds;
@@ -130,9 +136,10 @@ final class DistributedQuery {
                   }
                 });
         Membership.Subscription _ =
-            runner.stalls.addStallListener(
+            addStallListener(
                 nodeId -> {
                   if (incarnations.containsKey(nodeId)) {
+                    stallCount.incrementAndGet();
                     threads.fail(createLossError(nodeId));
                   }
                 })) {
@@ -151,6 +158,12 @@ final class DistributedQuery {
     } catch (RuntimeException e) {
       return RunOutcome.ofError(TrivetException.from(e));
     }
+  }
+
+  private Membership.Subscription addStallListener(Consumer<String> listener) {
+    return stallCount.get() < MAX_SHORT_STALL_COUNT
+        ? runner.stalls.addStallListener(listener)
+        : runner.stalls.addLongStallListener(listener);
   }
 
   private void handleNodeFailure(NodeFailure failure) {
