@@ -1,12 +1,18 @@
-# Bug 401: a worker on its own disk of 7026cb3 stays `foreign`
+# Bug 401: a worker on its own disk of 7026cb3 stayed `foreign`
 
 **Found by** the tester of the recovery fixes (a model).
 
-**Symptom.** After the upgrade has rewritten all loads, a worker that returns with its old disk never catches up.
+**Symptom.** After the upgrade had rewritten all loads, a worker that returned with its old disk never caught up.
 
-**Cause.** The fix of bug 84 takes a directory without any expected load for another cluster's.
+**Cause.** The fix of bug 84 took a directory without any expected load for another cluster's.
 
-**Open.** Admitting it with its files preserved was tried. Another cluster's directory was then admitted too, which
-`ForeignDirectoryTest` forbids. As with bug 402, only a stored fingerprint of the rewritten loads can tell them apart.
+**Fix.** Before a worker first deletes a load of that release, it stores the checksums of all their sections in
+`legacy-checksums`. A returning directory is compared with those of all running workers. Admitting it with its files
+preserved was tried first, but that admitted another cluster's directory too. The catalog would have had to keep a
+checksum for each bucket of each load for ever.
 
-**Test.** `LegacyLoadComparisonTest.admitsAnOldDiskWhoseLoadsHaveAllBeenRewritten` is expected to fail.
+**Cost.** One small file on each upgraded worker. A disk whose loads 7026cb3 or 259d100 had all replaced is still
+`foreign`, because those releases kept nothing to compare it with.
+
+**Test.** `LegacyDirectoryTest.oldDiskCatchesUpAndIsCollectedAfterAllLoadsWereRewritten` and
+`LegacyLoadComparisonTest.recognizesAnOldDiskWhoseLoadsHaveAllBeenRewritten`. The tester's script passes.

@@ -7,11 +7,14 @@ its other files were deleted.
 
 **Cause.** One matching load counted as proof for the whole directory.
 
-**Fix.** If the directory also lacks a load that it should have, its unused loads are preserved. An own worker that was
-behind then keeps some dead files too.
+**Fix.** The directory's unused loads are preserved if it lacks a load that it should have, or has one that neither the
+catalog's recent loads nor another worker knows. If the catalog has no record of an unused load, the matching files are
+preserved too: once their loads are rewritten, they are hidden and not deleted.
 
-**What remains** belongs to bug 84. The equal load is byte for byte this cluster's, so its file is still rewritten and
-deleted, and the tester's script still fails on that one file. A copy that checks only the other table fails at
-ec874277, and passes now.
+**Cost.** An own worker that was behind at the upgrade keeps some dead files, or all its old ones, until the operator
+follows the logged warning. A directory that has nothing but equal loads is byte for byte an own old disk, and is
+treated as one.
 
-**Test.** `LegacyLoadComparisonTest.preservesUnusedLoadsBesideAMatchIfAnExpectedLoadIsMissing` fails without the fix.
+**Test.** `LegacyDirectoryTest.equalLoadsBesideAnUnexplainedOneKeepTheirFiles`, and in `LegacyLoadComparisonTest`
+`preservesUnusedLoadsBesideAMatchIfAnExpectedLoadIsMissing` and `preservesALoadOfWhichTheClusterHasNoTrace`. The tester's
+script passes.

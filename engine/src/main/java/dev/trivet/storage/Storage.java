@@ -18,6 +18,7 @@ import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.DeleteLoads;
 import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.DiscardStagedRows;
+import dev.trivet.storage.StorageMessages.FindUnknownValue;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.ListLegacyLoads;
@@ -105,15 +106,25 @@ public final class Storage implements AutoCloseable {
             fence.runInRound(request.roundId(), () -> request.loadIds().forEach(this::deleteLoad)));
     transport.registerAction(
         DiscardStagedRows.class, request -> request.loadIds().forEach(staging::closeLoad));
-    transport.registerAction(DeleteSections.class, rewriter::deleteSections);
-    transport.register(ListInventory.class, _ -> listInventory());
-    transport.register(ListLegacyLoads.class, _ -> legacyLoads.createInventory());
     transport.registerAction(
-        PreserveLegacyLoads.class, request -> legacyLoads.preserveLoads(request.liveLoadIds()));
+        DeleteSections.class,
+        request -> {
+          if (!legacyLoads.mustKeepFiles(request.loadId())) {
+            rewriter.deleteSections(request);
+          }
+        });
+    transport.register(ListInventory.class, _ -> listInventory());
+    transport.register(
+        ListLegacyLoads.class,
+        request ->
+            legacyLoads.createPage(historyFile.getHistory().clusterId(), request.firstLoadId()));
+    transport.register(
+        FindUnknownValue.class,
+        new SketchComparison(transport.getNodeId(), scanResources, loadAccount)::hasUnknownValue);
+    transport.registerAction(PreserveLegacyLoads.class, legacyLoads::preserveLoads);
     transport.register(BeginRound.class, this::beginRound);
     transport.register(ConfirmLoad.class, this::confirmLoad);
-    transport.registerAction(
-        RecordHistory.class, request -> historyFile.addEntries(request.history()));
+    transport.registerAction(RecordHistory.class, this::recordHistory);
     transport.registerAction(RecordRemoval.class, removalFile::recordRemoval);
     transport.registerAction(ReleaseForeignFiles.class, this::releaseForeignFiles);
     Scrubber scrubber = new Scrubber(store, disks, Clock.getSystemClock());
@@ -223,6 +234,11 @@ public final class Storage implements AutoCloseable {
     return inventory;
   }
 
+  private void recordHistory(RecordHistory request) {
+    legacyLoads.checkSaved();
+    historyFile.addEntries(request.history());
+  }
+
   private void releaseForeignFiles(ReleaseForeignFiles request) {
     request.loadIds().forEach(this::deleteLoad);
     historyFile.replaceHistory(request.history());
@@ -231,7 +247,7 @@ public final class Storage implements AutoCloseable {
 
   private void deleteLoad(long loadId) {
     staging.closeLoad(loadId);
-    store.deleteSections(loadId, _ -> true, true);
+    legacyLoads.deleteLoad(loadId);
     scanResources.cache().removeLoad(loadId);
   }
 }

@@ -95,11 +95,30 @@ public final class StorageMessages {
   public record ReleaseForeignFiles(List<Long> loadIds, CatalogHistory history)
       implements Request<Void> {}
 
-  /** Describes the loads whose ids predate {@link CatalogHistory}, without disk I/O. */
-  public record ListLegacyLoads() implements Request<LegacyInventory> {}
+  /** Describes some loads whose ids predate {@link CatalogHistory}, without disk I/O. */
+  public record ListLegacyLoads(long firstLoadId) implements Request<LegacyPage> {}
 
-  /** By load id. */
-  public record LegacyInventory(Map<Long, LegacyLoad> loads) {}
+  /**
+   * The loads from the requested id up to {@code endLoadId}, which is excluded. The last page ends
+   * at {@link CatalogHistory#MIN_ID_OFFSET}.
+   */
+  public record LegacyPage(long clusterId, long endLoadId, LegacyInventory inventory) {}
+
+  /**
+   * Both maps are by load id.
+   *
+   * @param ownChecksums by bucket, of sections that the worker has stored as an admitted member
+   */
+  public record LegacyInventory(
+      Map<Long, LegacyLoad> loads, Map<Long, Map<Integer, Integer>> ownChecksums) {}
+
+  /**
+   * Returns whether the first rows in {@code buckets} of the table's only load have a value that
+   * the sketch of its column has never seen.
+   */
+  public record FindUnknownValue(
+      TableVersion table, List<Integer> buckets, List<DistinctCount> sketches)
+      implements Request<Boolean> {}
 
   /** The sections of a load, and the range of each stored column whose page bounds show one. */
   public record LegacyLoad(List<SectionSummary> sections, Map<Integer, Domain> ranges) {}
@@ -107,8 +126,11 @@ public final class StorageMessages {
   /**
    * Durably hides the other loads of {@link ListLegacyLoads} from inventories, so that none is
    * deleted.
+   *
+   * @param keepsLiveLoads whether those are hidden too, in place of their later deletion
    */
-  public record PreserveLegacyLoads(Set<Long> liveLoadIds) implements Request<Void> {}
+  public record PreserveLegacyLoads(Set<Long> liveLoadIds, boolean keepsLiveLoads)
+      implements Request<Void> {}
 
   /** Lists what the worker stores, without disk I/O. */
   public record ListInventory() implements Request<Inventory> {}

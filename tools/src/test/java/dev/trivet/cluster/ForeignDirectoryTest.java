@@ -338,7 +338,7 @@ class ForeignDirectoryTest extends LoadFixture {
 
   @Test
   void unusedFilesOfAnEarlierReleaseAreKeptAcrossRestarts() throws Exception {
-    copyDirectory(STORED_CLUSTER, directory);
+    copyDirectory(STORED_CLUSTER.resolveSibling("format-2"), directory);
     startCluster(InProcessOptions.ofWorkers(2).withDiskCounts(2, 1));
     cluster.killNode("worker-1");
     for (String name :

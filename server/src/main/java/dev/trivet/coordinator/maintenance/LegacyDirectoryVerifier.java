@@ -2,23 +2,31 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.maintenance.LegacyLoadComparison.Verdict;
 import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
+import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.LegacyInventory;
+import dev.trivet.storage.StorageMessages.LegacyPage;
 import dev.trivet.storage.StorageMessages.ListLegacyLoads;
 import dev.trivet.storage.StorageMessages.PreserveLegacyLoads;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Admits the workers whose data files name no cluster, after a {@link LegacyLoadComparison}. */
 public final class LegacyDirectoryVerifier implements AutoCloseable {
@@ -28,6 +36,7 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
   private final Catalog catalog;
   private final Membership membership;
   private final Duration timeout;
+  private final LegacyValueChecks valueChecks;
   private final PeriodicTask checks;
   private long incompleteCheckCount;
 
@@ -37,6 +46,7 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
     this.membership = membership;
     transport = node.getTransport();
     timeout = node.getConfig().timing().failureTimeout();
+    valueChecks = new LegacyValueChecks(transport);
     checks =
         new PeriodicTask(
             "legacy-directories",
@@ -62,37 +72,77 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
     if (workers.isEmpty()) {
       return;
     }
-    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-      Set<String> nodeIds = new HashSet<>(membership.getAdmittedIds());
-      workers.forEach(worker -> nodeIds.add(worker.address().nodeId()));
-      Map<String, CompletableFuture<LegacyInventory>> replies =
-          transport.callAll(nodeIds, new ListLegacyLoads());
-      Futures.awaitQuietly(replies.values(), timeout);
-      LegacyLoadComparison comparison =
-          new LegacyLoadComparison(snapshot.getState(), Futures.getResults(replies));
-      // Workers that start together are compared with each other before any is admitted.
-      if (!comparison.hasAllMembers() && ++incompleteCheckCount <= MAX_DEFERRED_CHECK_COUNT) {
-        return;
-      }
-      for (WorkerDescription worker : workers) {
-        String nodeId = worker.address().nodeId();
-        Verdict verdict = comparison.getVerdict(nodeId);
-        if (verdict == Verdict.UNUSED && isRefused(nodeId)) {
-          // The loads that it contradicted have been rewritten or dropped since.
-          continue;
-        }
-        if (verdict == Verdict.UNUSED) {
-          var _ =
-              transport
-                  .call(
-                      nodeId,
-                      new PreserveLegacyLoads(
-                          new HashSet<>(snapshot.getState().getStoredLoads().keySet())))
-                  .thenRun(() -> membership.identifyWorker(worker, false));
-        } else if (verdict != Verdict.UNDECIDED) {
-          membership.identifyWorker(worker, verdict == Verdict.FOREIGN);
-        }
-      }
+    CatalogSnapshot snapshot = catalog.openSnapshot();
+    snapshot.close();
+    CatalogState state = snapshot.getState();
+    Map<String, LegacyInventory> inventories = fetchInventories(state.history().clusterId());
+    LegacyLoadComparison comparison = new LegacyLoadComparison(state, inventories, Set.of());
+    // Workers that start together are compared with each other before any is admitted.
+    if (!comparison.hasAllMembers() && ++incompleteCheckCount <= MAX_DEFERRED_CHECK_COUNT) {
+      return;
     }
+    Map<String, CompletableFuture<Boolean>> pending =
+        valueChecks.startChecks(state, workers, comparison);
+    Futures.awaitQuietly(pending.values(), timeout);
+    Map<String, Boolean> results = Futures.getResults(pending);
+    Set<String> contradictedIds =
+        results.entrySet().stream()
+            .filter(Map.Entry::getValue)
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
+    LegacyLoadComparison checked = new LegacyLoadComparison(state, inventories, contradictedIds);
+    workers.stream()
+        .filter(worker -> results.containsKey(worker.address().nodeId()))
+        .forEach(worker -> applyVerdict(worker, checked, state));
+  }
+
+  private void applyVerdict(
+      WorkerDescription worker, LegacyLoadComparison comparison, CatalogState state) {
+    String nodeId = worker.address().nodeId();
+    Verdict verdict = comparison.getVerdict(nodeId);
+    if (verdict == Verdict.UNUSED && isRefused(nodeId)) {
+      // The loads that it contradicted have been rewritten or dropped since.
+      return;
+    }
+    if (verdict == Verdict.UNUSED) {
+      PreserveLegacyLoads request =
+          new PreserveLegacyLoads(
+              new HashSet<>(state.getStoredLoads().keySet()),
+              comparison.hasUnexplainedLoad(nodeId));
+      var _ =
+          transport.call(nodeId, request).thenRun(() -> membership.identifyWorker(worker, false));
+    } else if (verdict != Verdict.UNDECIDED) {
+      membership.identifyWorker(worker, verdict == Verdict.FOREIGN);
+    }
+  }
+
+  private Map<String, LegacyInventory> fetchInventories(long clusterId) {
+    Map<String, CompletableFuture<LegacyInventory>> replies =
+        membership.getWorkers().stream()
+            .filter(worker -> worker.state() != NodeState.DOWN)
+            .map(WorkerStatus::getNodeId)
+            .collect(
+                Collectors.toMap(
+                    id -> id, id -> Futures.supplyAsync(() -> fetchInventory(id, clusterId))));
+    replies.values().forEach(reply -> Futures.await(reply.handle((_, _) -> true)));
+    return Futures.getResults(replies);
+  }
+
+  private LegacyInventory fetchInventory(String nodeId, long clusterId) {
+    LegacyInventory inventory = new LegacyInventory(new HashMap<>(), new HashMap<>());
+    long firstLoadId = 0;
+    while (firstLoadId < CatalogHistory.MIN_ID_OFFSET) {
+      LegacyPage page =
+          Futures.await(transport.call(nodeId, new ListLegacyLoads(firstLoadId)), timeout);
+      if (page.clusterId() != CatalogHistory.NO_ID && page.clusterId() != clusterId) {
+        throw new TrivetException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "worker %s belongs to cluster %d".formatted(nodeId, page.clusterId()));
+      }
+      inventory.loads().putAll(page.inventory().loads());
+      inventory.ownChecksums().putAll(page.inventory().ownChecksums());
+      firstLoadId = page.endLoadId();
+    }
+    return inventory;
   }
 }

@@ -1,6 +1,9 @@
 package dev.trivet.coordinator.maintenance;
 
+import static dev.trivet.catalog.LoadRecord.State.COMMITTED;
+
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Domain;
@@ -20,11 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides whether data files that name no cluster belong to a catalog. The catalog has each load's
  * buckets, row count and size, and each column's range. The replicas of a section have equal
- * checksums.
+ * checksums, and admitted workers remember those of the loads that they have deleted.
  */
 final class LegacyLoadComparison {
   enum Verdict {
@@ -52,8 +57,18 @@ final class LegacyLoadComparison {
 
   private final Map<String, Verdict> catalogVerdicts = new HashMap<>();
 
-  LegacyLoadComparison(CatalogState state, Map<String, LegacyInventory> inventories) {
+  /** The checksums that are known to be this cluster's, by load id and then by bucket. */
+  private final Map<Long, Map<Integer, Integer>> ownChecksums = new HashMap<>();
+
+  private final Map<Long, LoadRecord.State> recordedLoads = new HashMap<>();
+  private final Set<String> unexplainedNodeIds = new HashSet<>();
+
+  /** {@code contradictedIds} are the workers that store values which the catalog has never seen. */
+  LegacyLoadComparison(
+      CatalogState state, Map<String, LegacyInventory> inventories, Set<String> contradictedIds) {
     this.state = state;
+    Stream.concat(state.loadHistory().stream(), state.runningLoads().values().stream())
+        .forEach(load -> recordedLoads.put(load.loadId(), load.state()));
     liveLoads = state.getStoredLoads();
     for (Table table : state.tables().values()) {
       table
@@ -61,20 +76,34 @@ final class LegacyLoadComparison {
           .forEach(load -> columnsByLoadId.put(load.loadId(), table.statistics().columns()));
     }
     nodeIds = inventories.keySet();
+    inventories.forEach(this::addInventory);
     inventories.forEach(
         (nodeId, inventory) ->
-            inventory
-                .loads()
-                .forEach(
-                    (loadId, stored) -> {
-                      if (liveLoads.containsKey(loadId)) {
-                        stored
-                            .sections()
-                            .forEach(section -> addReplica(loadId, new Replica(nodeId, section)));
-                      }
-                    }));
-    inventories.forEach(
-        (nodeId, inventory) -> catalogVerdicts.put(nodeId, compareWithCatalog(nodeId, inventory)));
+            catalogVerdicts.put(
+                nodeId,
+                contradictedIds.contains(nodeId)
+                    ? Verdict.FOREIGN
+                    : compareWithCatalog(nodeId, inventory)));
+  }
+
+  /**
+   * Returns whether the worker has a load of which this cluster has no trace. The files that match
+   * may then be another cluster's too.
+   */
+  boolean hasUnexplainedLoad(String nodeId) {
+    return unexplainedNodeIds.contains(nodeId);
+  }
+
+  /**
+   * Returns, by the id of a live load, the worker's buckets of which no other has an equal copy.
+   */
+  Map<Long, List<Integer>> findUnconfirmedBuckets(String nodeId) {
+    return replicas.keySet().stream()
+        .filter(id -> liveLoads.containsKey(id.loadId) && countEqualCopies(nodeId, id) == 1)
+        .sorted(Comparator.comparingInt(SectionId::bucket))
+        .collect(
+            Collectors.groupingBy(
+                SectionId::loadId, Collectors.mapping(SectionId::bucket, Collectors.toList())));
   }
 
   /** Two workers that differ are both foreign unless the catalog contradicts one of them. */
@@ -92,12 +121,36 @@ final class LegacyLoadComparison {
             .allMatch(id -> nodeIds.contains(id) || placement.replacedNodeIds().contains(id));
   }
 
+  private void addInventory(String nodeId, LegacyInventory inventory) {
+    for (Map.Entry<Long, LegacyLoad> stored : inventory.loads().entrySet()) {
+      for (SectionSummary section : stored.getValue().sections()) {
+        addReplica(stored.getKey(), new Replica(nodeId, section));
+      }
+    }
+    if (!state.foreignNodeIds().contains(nodeId)) {
+      for (Map.Entry<Long, Map<Integer, Integer>> load : inventory.ownChecksums().entrySet()) {
+        ownChecksums.computeIfAbsent(load.getKey(), _ -> new HashMap<>()).putAll(load.getValue());
+      }
+    }
+  }
+
+  /** Includes the worker's own copy. */
+  private long countEqualCopies(String nodeId, SectionId sectionId) {
+    List<Replica> copies = replicas.getOrDefault(sectionId, List.of());
+    return copies.stream()
+        .filter(own -> own.nodeId.equals(nodeId))
+        .flatMap(
+            own ->
+                copies.stream().filter(copy -> copy.summary.checksum() == own.summary.checksum()))
+        .count();
+  }
+
   private void addReplica(long loadId, Replica added) {
     List<Replica> others =
         replicas.computeIfAbsent(
             new SectionId(loadId, added.summary.bucket()), _ -> new ArrayList<>());
     for (Replica other : others) {
-      if (other.summary.checksum() != added.summary.checksum()) {
+      if (liveLoads.containsKey(loadId) && other.summary.checksum() != added.summary.checksum()) {
         conflicts.computeIfAbsent(added.nodeId, _ -> new HashSet<>()).add(other.nodeId);
         conflicts.computeIfAbsent(other.nodeId, _ -> new HashSet<>()).add(added.nodeId);
       }
@@ -111,18 +164,15 @@ final class LegacyLoadComparison {
 
   private Verdict compareWithCatalog(String nodeId, LegacyInventory inventory) {
     Set<Verdict> verdicts = new HashSet<>();
-    inventory
-        .loads()
-        .forEach(
-            (loadId, stored) -> {
-              StoredLoad load = liveLoads.get(loadId);
-              if (load != null) {
-                verdicts.add(
-                    isWithinDomains(load, stored)
-                        ? compareLoad(nodeId, load, stored.sections())
-                        : Verdict.FOREIGN);
-              }
-            });
+    for (Map.Entry<Long, LegacyLoad> stored : inventory.loads().entrySet()) {
+      StoredLoad load = liveLoads.get(stored.getKey());
+      if (load != null) {
+        verdicts.add(
+            isWithinDomains(load, stored.getValue()) && !compareChecksums(stored).contains(false)
+                ? compareLoad(nodeId, load, stored.getValue().sections())
+                : Verdict.FOREIGN);
+      }
+    }
     if (state.placement() == null || verdicts.contains(Verdict.FOREIGN)) {
       return Verdict.FOREIGN;
     }
@@ -134,18 +184,66 @@ final class LegacyLoadComparison {
         || !loadIds.stream().allMatch(state.history()::containsEntry)) {
       return Verdict.ADMISSIBLE;
     }
+    return compareUnusedLoads(nodeId, inventory.loads(), !verdicts.isEmpty());
+  }
+
+  private Verdict compareUnusedLoads(
+      String nodeId, Map<Long, LegacyLoad> loads, boolean hasLiveLoad) {
+    Map<Long, LegacyLoad> unknownLoads = new HashMap<>(loads);
+    unknownLoads.keySet().removeAll(liveLoads.keySet());
+    // The replicas of an aborted load may differ.
+    if (unknownLoads.entrySet().stream()
+        .filter(load -> recordedLoads.getOrDefault(load.getKey(), COMMITTED) == COMMITTED)
+        .anyMatch(load -> compareChecksums(load).contains(false))) {
+      return Verdict.FOREIGN;
+    }
+    boolean hasFormerLoad =
+        unknownLoads.entrySet().removeIf(load -> compareChecksums(load).equals(Set.of(true)));
+    if (unknownLoads.isEmpty()) {
+      return Verdict.ADMISSIBLE;
+    }
+    unknownLoads.keySet().removeAll(recordedLoads.keySet());
+    if (!unknownLoads.isEmpty()) {
+      unexplainedNodeIds.add(nodeId);
+    }
     List<Long> missingIds =
         liveLoads.values().stream()
-            .filter(load -> !loadIds.contains(load.loadId()) && isHolder(nodeId, load))
+            .filter(load -> !loads.containsKey(load.loadId()) && isHolder(nodeId, load))
             .map(StoredLoad::loadId)
             .toList();
-    if (verdicts.isEmpty()) {
+    if (!hasLiveLoad && !hasFormerLoad) {
       return missingIds.isEmpty() ? Verdict.UNUSED : Verdict.FOREIGN;
     }
-    // One script can give two clusters an equal first load.
+    // One script can give two clusters equal first loads.
     return missingIds.stream().anyMatch(id -> id < CatalogHistory.MIN_ID_OFFSET)
+            || lacksFormerLoad(nodeId, loads.keySet())
+            || !unknownLoads.entrySet().stream().allMatch(load -> hasEqualReplica(nodeId, load))
         ? Verdict.UNUSED
         : Verdict.ADMISSIBLE;
+  }
+
+  /** Returns, for the sections whose checksum is known, whether it is equal. */
+  private Set<Boolean> compareChecksums(Map.Entry<Long, LegacyLoad> load) {
+    Map<Integer, Integer> expected = ownChecksums.getOrDefault(load.getKey(), Map.of());
+    return load.getValue().sections().stream()
+        .filter(section -> expected.containsKey(section.bucket()))
+        .map(section -> Objects.equals(expected.get(section.bucket()), section.checksum()))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean lacksFormerLoad(String nodeId, Set<Long> loadIds) {
+    List<List<String>> homes = Objects.requireNonNull(state.placement()).replicas();
+    return ownChecksums.entrySet().stream()
+        .filter(load -> !loadIds.contains(load.getKey()) && !liveLoads.containsKey(load.getKey()))
+        .flatMap(load -> load.getValue().keySet().stream())
+        .anyMatch(bucket -> bucket < homes.size() && homes.get(bucket).contains(nodeId));
+  }
+
+  private boolean hasEqualReplica(String nodeId, Map.Entry<Long, LegacyLoad> load) {
+    return load.getValue().sections().stream()
+        .anyMatch(
+            section ->
+                countEqualCopies(nodeId, new SectionId(load.getKey(), section.bucket())) > 1);
   }
 
   private boolean isWithinDomains(StoredLoad load, LegacyLoad stored) {

@@ -22,6 +22,7 @@ import dev.trivet.storage.TableStatistics;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -64,6 +65,7 @@ class LegacyLoadComparisonTest {
     assertThat(getVerdicts(Map.of("a", partial, "b", partial))).containsOnly(Verdict.ADMISSIBLE);
   }
 
+  /** The sketches contradict nothing, as when other rows combine the same values. */
   @Test
   void refusesOtherValuesOfEqualSizeWithoutAReplica() {
     LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
@@ -75,23 +77,35 @@ class LegacyLoadComparisonTest {
   }
 
   @Test
-  void admitsAnOldDiskWhoseLoadsHaveAllBeenRewritten() {
-    ExpectedFailure.assertBugShows(
-        401,
-        "ADMISSIBLE, FOREIGN",
-        () ->
-            assertThat(getVerdicts(Map.of("a", COMPLETE, "b", copyLoad(UNUSED_LOAD_ID))))
-                .doesNotContain(Verdict.FOREIGN));
+  void refusesOnlyTheReplicaThatHasAnUnknownValue() {
+    LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
+
+    assertThat(getVerdicts(Map.of("a", COMPLETE, "b", other), List.of(LOAD_ID), Set.of("b")))
+        .containsExactly(Verdict.ADMISSIBLE, Verdict.FOREIGN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, ADMISSIBLE", "9, FOREIGN"})
+  void recognizesAnOldDiskWhoseLoadsHaveAllBeenRewritten(int checksum, Verdict expected) {
+    LegacyInventory rewritten =
+        new LegacyInventory(COMPLETE.loads(), Map.of(UNUSED_LOAD_ID, Map.of(0, 7, 1, checksum)));
+
+    assertThat(getVerdicts(Map.of("a", rewritten, "b", copyLoad(UNUSED_LOAD_ID))))
+        .containsExactly(Verdict.ADMISSIBLE, expected);
   }
 
   @Test
   void collectsTheRewrittenLoadsOfALateWorker() {
-    ExpectedFailure.assertBugShows(
-        402,
-        "UNUSED",
-        () ->
-            assertThat(getVerdicts(Map.of("a", copyLoad(), "b", COMPLETE), List.of()))
-                .containsOnly(Verdict.ADMISSIBLE));
+    LegacyInventory rewritten = new LegacyInventory(Map.of(), Map.of(LOAD_ID, Map.of(0, 7)));
+
+    assertThat(getVerdicts(Map.of("a", rewritten, "b", COMPLETE), List.of()))
+        .containsOnly(Verdict.ADMISSIBLE);
+  }
+
+  @Test
+  void preservesALoadOfWhichTheClusterHasNoTrace() {
+    assertThat(getVerdicts(Map.of("a", COMPLETE, "b", copyLoad(UNUSED_LOAD_ID, LOAD_ID))))
+        .containsExactly(Verdict.ADMISSIBLE, Verdict.UNUSED);
   }
 
   @Test
@@ -111,7 +125,8 @@ class LegacyLoadComparisonTest {
     return new LegacyInventory(
         Arrays.stream(loadIds)
             .boxed()
-            .collect(Collectors.toMap(id -> id, _ -> COMPLETE.loads().get(LOAD_ID))));
+            .collect(Collectors.toMap(id -> id, _ -> COMPLETE.loads().get(LOAD_ID))),
+        Map.of());
   }
 
   private static List<Verdict> getVerdicts(Map<String, LegacyInventory> inventories) {
@@ -120,6 +135,11 @@ class LegacyLoadComparisonTest {
 
   private static List<Verdict> getVerdicts(
       Map<String, LegacyInventory> inventories, List<Long> loadIds) {
+    return getVerdicts(inventories, loadIds, Set.of());
+  }
+
+  private static List<Verdict> getVerdicts(
+      Map<String, LegacyInventory> inventories, List<Long> loadIds, Set<String> contradictedIds) {
     TableLayout layout =
         TableLayout.of(
             List.of(new TableLayout.ColumnLayout("id", DataType.BIGINT, true)),
@@ -154,7 +174,7 @@ class LegacyLoadComparisonTest {
             Map.of(),
             0);
     return placement.getNodeIds().stream()
-        .map(new LegacyLoadComparison(state, inventories)::getVerdict)
+        .map(new LegacyLoadComparison(state, inventories, contradictedIds)::getVerdict)
         .toList();
   }
 
@@ -162,7 +182,8 @@ class LegacyLoadComparisonTest {
     return new LegacyInventory(
         Map.of(
             LOAD_ID,
-            new LegacyLoad(List.of(sections), Map.of(0, Domain.ofRange(false, 1, maximum)))));
+            new LegacyLoad(List.of(sections), Map.of(0, Domain.ofRange(false, 1, maximum)))),
+        Map.of());
   }
 
   private static SectionSummary createSection(

@@ -1,0 +1,148 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.benchmark.Jdbc;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
+import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFault;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Request;
+import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.ColumnStatistics;
+import dev.trivet.storage.StorageMessages.FindUnknownValue;
+import dev.trivet.storage.StorageMessages.LegacyPage;
+import dev.trivet.storage.StorageMessages.ListLegacyLoads;
+import dev.trivet.storage.StorageMessages.PreserveLegacyLoads;
+import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.TableVersion;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Workers whose data directories name no cluster. */
+class LegacyDirectoryTest extends LoadFixture {
+  private static final Path STORED_CLUSTER = Path.of("src/test/stored-clusters/format-2");
+  private static final InProcessOptions OPTIONS =
+      InProcessOptions.ofWorkers(2).withDiskCounts(2, 1);
+  private static final String WORKER = "worker-1";
+  private static final String DATA_FILES = ".*\\.data";
+
+  @Test
+  void oldDiskCatchesUpAndIsCollectedAfterAllLoadsWereRewritten() throws IOException {
+    copyDirectory(STORED_CLUSTER, directory);
+    List<Path> files = listFiles(WORKER, DATA_FILES);
+    startClusterAndWaitForRewrite();
+    cluster.getWorkerIds().forEach(cluster::killNode);
+    eraseDisks(WORKER);
+    copyDirectory(STORED_CLUSTER.resolve(WORKER), directory.resolve(WORKER));
+
+    cluster.getWorkerIds().forEach(this::restartNode);
+
+    InProcessCluster.waitUntil(
+        "the old files are collected", () -> files.stream().noneMatch(Files::exists));
+    waitForExactlyTwoCopies();
+  }
+
+  /** The other cluster ran the same script, except that its last load has another id. */
+  @Test
+  void equalLoadsBesideAnUnexplainedOneKeepTheirFiles() throws IOException {
+    copyDirectory(STORED_CLUSTER, directory);
+    Path lastFile = findLastLoadFile();
+    Files.move(lastFile, lastFile.resolveSibling("573-1-0of1.data"));
+    List<Path> files = listFiles(WORKER, DATA_FILES);
+
+    startClusterAndWaitForRewrite();
+    cluster.killNode(WORKER);
+    restartNode(WORKER);
+    waitForExactlyTwoCopies();
+
+    assertThat(files).allMatch(Files::exists);
+  }
+
+  @Test
+  void manyLoadsAreListedInPages() throws IOException {
+    copyDirectory(STORED_CLUSTER, directory);
+    Path lastFile = findLastLoadFile();
+    // Their ids exceed the catalog's version, so they are never collected.
+    for (int loadId = 1000; loadId < 1300; loadId++) {
+      Files.copy(lastFile, lastFile.resolveSibling("%d-%d-0of1.data".formatted(loadId, loadId)));
+    }
+    startCluster(OPTIONS);
+
+    LegacyPage first = callWorker(new ListLegacyLoads(1000));
+    LegacyPage second = callWorker(new ListLegacyLoads(first.endLoadId()));
+
+    assertThat(first.inventory().loads()).hasSize(256);
+    assertThat(second.inventory().loads()).hasSize(44);
+    assertThat(second.endLoadId()).isEqualTo(CatalogHistory.MIN_ID_OFFSET);
+  }
+
+  @Test
+  void fullDiskPostponesTheListOfPreservedLoadsUntilTheNextHistory() {
+    startCluster(1, 2);
+    Disk disk = cluster.getNode(WORKER).getDisks().getFirst();
+    disk.setFault(DiskFault.FULL);
+    callWorker(new PreserveLegacyLoads(Set.of(), true));
+    assertThat(disk.exists("preserved-loads")).isFalse();
+
+    disk.setFault(DiskFault.NONE);
+    callWorker(new RecordHistory(CatalogHistory.EMPTY));
+
+    assertThat(disk.exists("preserved-loads")).isTrue();
+  }
+
+  @Test
+  void sketchesRevealOtherValuesOfEqualSizeAndRange() throws Exception {
+    startCluster(1, 2);
+    for (String value : List.of("'%s'", "md5('%s' || i)")) {
+      try (Connection connection = cluster.connect()) {
+        for (String name : List.of("east", "west")) {
+          Jdbc.execute(connection, "DROP TABLE IF EXISTS " + name);
+          Jdbc.execute(
+              connection,
+              "CREATE TABLE %s AS SELECT i, %s AS code FROM generate_series(1, 5000) g(i)"
+                  .formatted(name, value.formatted(name)));
+        }
+      }
+      assertThat(hasUnknownValue("east", "east")).isFalse();
+      assertThat(hasUnknownValue("east", "west")).isTrue();
+    }
+  }
+
+  private boolean hasUnknownValue(String storedName, String sketchedName) {
+    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
+      Map<String, Table> tables = snapshot.getState().tables();
+      TableVersion stored = snapshot.getTableVersion(tables.get(storedName).id());
+      return callWorker(
+          new FindUnknownValue(
+              stored,
+              stored.loads().getFirst().buckets().stream().boxed().toList(),
+              tables.get(sketchedName).statistics().columns().stream()
+                  .map(ColumnStatistics::distinct)
+                  .toList()));
+    }
+  }
+
+  private <R> R callWorker(Request<R> request) {
+    return Futures.await(cluster.getNode(COORDINATOR).getTransport().call(WORKER, request));
+  }
+
+  private Path findLastLoadFile() throws IOException {
+    return listFiles(WORKER, ".*/574-.*\\.data").getFirst();
+  }
+
+  private void startClusterAndWaitForRewrite() throws IOException {
+    List<Path> files = listFiles("worker-0", DATA_FILES);
+    startCluster(OPTIONS);
+    InProcessCluster.waitUntil(
+        "the loads are rewritten", () -> files.stream().noneMatch(Files::exists));
+    waitForExactlyTwoCopies();
+  }
+}
