@@ -93,7 +93,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     return runRequest(context, createRequest(context, query, load, new QueryProgress()));
   }
 
-  private static QueryResult runRequest(StatementContext context, QueryRequest request) {
+  static QueryResult runRequest(StatementContext context, QueryRequest request) {
     Services services = context.getSession().getServices();
     return new MovedReplicaRetry(services.queryRunner(), services.transactions()).runQuery(request);
   }
@@ -201,7 +201,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     return createRequest(context, query, load, record.getProgress());
   }
 
-  private static QueryRequest createRequest(
+  static QueryRequest createRequest(
       StatementContext context,
       BoundQuery query,
       @Nullable ResultLoad load,
