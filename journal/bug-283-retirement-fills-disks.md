@@ -19,7 +19,7 @@ them. It now reports their space.
 **Cost.** One more pass over the sections in each round. A move that would take over 80% of a worker's free space,
 and leave it over 80% full, now waits.
 
-**Limit.** The estimate uses each load's mean section, so the copy of a very skewed bucket can still fail with 53100.
+**Limit.** The estimate uses each load's mean section, so the copy of a very skewed bucket could still fail with 53100 (bug 442).
 
 **Test.** `MoveSpaceTest.retirementThatDoesNotFitLeavesFreeSpaceAndCanBeUndone`, which fails with the fix disabled.
 The tester's script passes, also with a load during the retirement and a check that the second move ends.

@@ -1,4 +1,4 @@
-# Bug 411: replacing a dead worker leaves the other disks full
+# Bug 411: replacing a dead worker left the other disks full
 
 **Found by** the tester of the storage fixes (a model).
 
@@ -6,8 +6,16 @@
 stayed 98% full, and loads failed with 53100.
 
 **Cause.** Repair fills them, so they cannot rewrite their files. `TemporaryMoves` needs a worker that lacks the
-sections and has room for them, and the only new one already has its share.
+sections and has room for them. For a section that the new worker already has, only the other full one is left.
 
-**Open.** No fix was tried.
+**Fix.** That full worker still has the section's bytes, in a file that it cannot rewrite either. A worker now lists such
+deleted sections, and a copy restores one in place after it has verified every checksum. `TemporaryMoves` uses them if no
+worker has room. One file is then deleted, and its space lets the others be rewritten.
 
-**Test.** `MoveSpaceTest.replacementOfADeadWorkerRelievesTheFullOnes` is expected to fail.
+**Cost.** A worker keeps the indexes of deleted sections in memory, within its accounting, until their file is gone.
+
+**Rejected without a trial.** Planning the temporary moves before the surplus copies are deleted: the choice must then be
+right in the first round, and repairs can take the space afterwards.
+
+**Tests.** `MoveSpaceTest.replacementOfADeadWorkerRelievesTheFullOnes` and
+`LowFreeSpaceTest.copyRestoresADeletedSectionInPlaceUnlessItIsDamaged`. Bug 441 is the case that remains.

@@ -97,14 +97,13 @@ final class FileRewriter {
     long liveBytes = sections.stream().mapToLong(Section::getFileBytes).sum();
     try {
       long fileBytes = file.readSize();
-      if (liveBytes >= MIN_LIVE_FRACTION * fileBytes) {
+      boolean isSparse = liveBytes < MIN_LIVE_FRACTION * fileBytes;
+      store.setUnusedBytes(file, isSparse ? fileBytes - liveBytes : 0);
+      if (!isSparse) {
         return;
       }
-      store.setUnusedBytes(file, fileBytes - liveBytes);
-      if (failedLoadIds.contains(file.loadId())
-          || FileInventory.computeRewriteSpace(liveBytes) > store.getFreeBytes()) {
-        deferredLoadIds.add(file.loadId());
-      } else {
+      if (!failedLoadIds.contains(file.loadId())
+          && FileInventory.computeRewriteSpace(liveBytes) <= store.getFreeBytes()) {
         copier.writeFiles(
             file.loadId(),
             sections.stream()
@@ -112,6 +111,11 @@ final class FileRewriter {
                 .sorted()
                 .map(bucket -> new SectionSource(bucket, List.of(nodeId)))
                 .toList());
+      }
+      // The file also outlasts a rewrite during which a copy has restored one of its sections.
+      if (store.listIntactSections(file.loadId()).stream()
+          .anyMatch(section -> section.file().fileId() == file.fileId())) {
+        deferredLoadIds.add(file.loadId());
       }
     } catch (TrivetException e) {
       LOG.info("the rewrite of {} failed: {}", file.getPartName(0), e.getMessage());

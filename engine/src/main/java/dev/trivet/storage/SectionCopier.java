@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 
 /** Copies sections chunk for chunk from other workers, for substitution, catch-up and repair. */
 final class SectionCopier {
@@ -52,13 +51,14 @@ final class SectionCopier {
 
   SealedSections copySections(CopySections request) {
     long loadId = request.loadId();
+    BucketSet buckets = BucketSet.of(request.sections().stream().mapToInt(SectionSource::bucket));
+    new SectionVerifier(store, account).verifySections(store.restoreSections(loadId, buckets));
     writeFiles(
         loadId,
         request.sections().stream()
             .filter(source -> !store.isIntact(loadId, source.bucket()))
             .toList());
-    IntStream buckets = request.sections().stream().mapToInt(SectionSource::bucket);
-    return new SealedSections(store.summarizeSections(loadId, buckets), List.of());
+    return new SealedSections(store.summarizeSections(loadId, buckets.stream()), List.of());
   }
 
   /** Copies sections into new files, in place of any that this worker has. */

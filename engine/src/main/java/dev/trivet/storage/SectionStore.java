@@ -6,6 +6,7 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StorageMessages.SectionSummary;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,6 +43,10 @@ final class SectionStore {
     final Map<Long, StripedFile> files = new HashMap<>();
     final Set<Long> retainedFileIds = new HashSet<>();
     final Map<Long, Long> unusedBytesByFile = new HashMap<>();
+
+    /** By file id, the deleted sections whose bytes the file still has. */
+    final Map<Long, List<Section>> unusedSectionsByFile = new HashMap<>();
+
     List<FileInventory> fileInventories = List.of();
     long indexBytes;
     long storedBytes;
@@ -62,16 +67,32 @@ final class SectionStore {
           sections.values().stream()
               .collect(Collectors.groupingBy(section -> section.file().fileId()));
       unusedBytesByFile.keySet().retainAll(sectionsByFile.keySet());
+      unusedSectionsByFile.keySet().retainAll(sectionsByFile.keySet());
       fileInventories =
           sectionsByFile.entrySet().stream()
               .map(
                   file ->
                       new FileInventory(
                           BucketSet.of(file.getValue().stream().mapToInt(Section::bucket)),
-                          file.getValue().stream().mapToLong(Section::getFileBytes).sum(),
-                          unusedBytesByFile.getOrDefault(file.getKey(), 0L)))
+                          file.getValue().stream()
+                              .sorted(Comparator.comparingInt(Section::bucket))
+                              .mapToLong(Section::getFileBytes)
+                              .toArray(),
+                          unusedBytesByFile.getOrDefault(file.getKey(), 0L),
+                          BucketSet.of(
+                              streamRestorableSections(file.getKey()).mapToInt(Section::bucket))))
               .toList();
-      storedBytes = fileInventories.stream().mapToLong(FileInventory::liveBytes).sum();
+      storedBytes = fileInventories.stream().mapToLong(FileInventory::getLiveBytes).sum();
+    }
+
+    List<Section> getUnusedSections(long fileId) {
+      return unusedSectionsByFile.computeIfAbsent(fileId, _ -> new ArrayList<>());
+    }
+
+    Stream<Section> streamRestorableSections(long fileId) {
+      return unusedBytesByFile.getOrDefault(fileId, 0L) > 0
+          ? getUnusedSections(fileId).stream()
+          : Stream.empty();
     }
 
     void putSection(Section section) {
@@ -272,6 +293,9 @@ final class SectionStore {
         return;
       }
       deletedSections.addSections(loadId, buckets);
+      load.streamIntactSections()
+          .filter(section -> buckets.test(section.bucket()))
+          .forEach(section -> load.getUnusedSections(section.file().fileId()).add(section));
       load.sections.keySet().removeIf(buckets::test);
       load.corruptBuckets.removeIf(buckets::test);
       if (releasesRetainedFiles) {
@@ -282,6 +306,28 @@ final class SectionStore {
       unusedFiles = removeUnusedFiles(loadId, load);
     }
     unusedFiles.forEach(StripedFile::delete);
+  }
+
+  /**
+   * Adds the deleted sections of {@code buckets} whose files await a rewrite, and returns them.
+   * They are suspect, because the scrubber has skipped them.
+   */
+  synchronized List<Section> restoreSections(long loadId, BucketSet buckets) {
+    List<Section> restored = new ArrayList<>();
+    LoadFiles load = loads.get(loadId);
+    if (load != null) {
+      for (Section section :
+          load.files.keySet().stream().flatMap(load::streamRestorableSections).toList()) {
+        if (buckets.contains(section.bucket())
+            && load.sections.putIfAbsent(section.bucket(), section) == null) {
+          load.corruptBuckets.add(section.bucket());
+          load.getUnusedSections(section.file().fileId()).remove(section);
+          restored.add(section);
+        }
+      }
+      updateMemory(load);
+    }
+    return restored;
   }
 
   synchronized List<Section> listIntactSections() {
@@ -366,12 +412,14 @@ final class SectionStore {
   }
 
   private void updateMemory(LoadFiles load) {
+    load.updateSizes();
     long indexBytes =
-        load.sections.values().stream()
+        Stream.concat(
+                load.sections.values().stream(),
+                load.unusedSectionsByFile.values().stream().flatMap(List::stream))
             .mapToLong(section -> section.getRetainedBytes() + SECTION_OVERHEAD_BYTES)
             .sum();
     memory.addBytes(indexBytes - load.indexBytes);
     load.indexBytes = indexBytes;
-    load.updateSizes();
   }
 }

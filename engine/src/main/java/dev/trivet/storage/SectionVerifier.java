@@ -88,7 +88,12 @@ record SectionVerifier(SectionStore store, IoAccount account) {
 
   /** Verifies every byte of the suspect sections, because their read errors may have ended. */
   void verifySuspectSections() {
-    groupByFile(store.listSuspectSections())
+    verifySections(store.listSuspectSections());
+  }
+
+  /** Marks those of {@code suspectSections} as intact whose every byte is. */
+  void verifySections(List<Section> suspectSections) {
+    groupByFile(suspectSections)
         .forEach(
             (file, sections) -> {
               for (Section section : verifyIndexes(file, sections)) {

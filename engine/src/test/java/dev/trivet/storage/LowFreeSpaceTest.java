@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Clock;
 import dev.trivet.storage.StorageMessages.CompactLoads;
+import dev.trivet.storage.StorageMessages.CopySections;
+import dev.trivet.storage.StorageMessages.SectionSource;
 import dev.trivet.storage.StorageMessages.SectionSummary;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LowFreeSpaceTest {
@@ -60,6 +67,32 @@ class LowFreeSpaceTest {
     setMaxFreeBytes(Long.MAX_VALUE);
     awaitRewriteState(false);
     assertThat(listFiles("a", load.loadId()).getFirst().buckets().stream()).containsExactly(2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyRestoresADeletedSectionInPlaceUnlessItIsDamaged(boolean isDamaged) throws IOException {
+    setMaxFreeBytes(1000);
+    cluster.deleteSections("a", load, 0, 1);
+    awaitRewriteState(true);
+    for (Path part : cluster.listFiles("a")) {
+      if (isDamaged && part.getFileName().toString().contains("-0of")) {
+        byte[] bytes = Files.readAllBytes(part);
+        bytes[0] ^= 1;
+        Files.write(part, bytes, StandardOpenOption.WRITE);
+      }
+    }
+    List<SectionSource> sources =
+        List.of(new SectionSource(0, List.of("b")), new SectionSource(1, List.of("b")));
+    cluster.call("a", new CopySections(load.loadId(), sources));
+
+    assertThat(listFiles("a", load.loadId())).hasSize(isDamaged ? 2 : 1);
+    awaitRewriteState(isDamaged);
+    cluster.stopNode("b");
+    assertThat(
+            cluster.scanRows(
+                "a", StorageCluster.createFullScan(StorageCluster.createVersion(LAYOUT, load))))
+        .hasSize((int) load.rowCount());
   }
 
   private void setMaxFreeBytes(long bytesPerDisk) {

@@ -157,7 +157,8 @@ public record Placement(
     return Collections.binarySearch(nodes, new Node(nodeId, "", 0), NODE_ORDER);
   }
 
-  private String getHost(String nodeId) {
+  /** Returns the host of the member {@code nodeId}. */
+  public String getHost(String nodeId) {
     return nodes.get(findIndex(nodeId)).host;
   }
 

@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 /** The state machine of an authenticated connection: simple and extended queries. */
 final class Connection {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final Duration LOAD_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private enum State {
     READY,
@@ -35,6 +36,7 @@ final class Connection {
   private final Session session;
   private final Map<String, String> reportedSettings = new HashMap<>();
   private boolean isIdle;
+  private long lastLoadCheckNanos = System.nanoTime();
 
   Connection(MessageQueue queue, MessageWriter writer, Session session) {
     this.queue = queue;
@@ -55,7 +57,7 @@ final class Connection {
   private FrontendMessage takeMessage() {
     isIdle |= !queue.awaitMessage(Duration.ZERO);
     Duration timeout = session.getIdleTimeout();
-    if (!timeout.isZero() && !queue.awaitMessage(timeout)) {
+    if (!awaitMessage(timeout.isZero() ? Long.MAX_VALUE : timeout.toNanos())) {
       throw new TrivetException(
           SqlState.IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
           "terminating connection due to idle-in-transaction timeout (idle_in_transaction_session_timeout = %d ms)"
@@ -67,6 +69,27 @@ final class Connection {
       isIdle = false;
     }
     return message;
+  }
+
+  /**
+   * Returns whether a message has arrived. No host waits for an open load, however idle or busy.
+   */
+  private boolean awaitMessage(long timeoutNanos) {
+    long startNanos = System.nanoTime();
+    long maxWaitNanos = session.hasOpenLoad() ? LOAD_CHECK_INTERVAL.toNanos() : timeoutNanos;
+    for (long nowNanos = startNanos;
+        nowNanos - startNanos < timeoutNanos;
+        nowNanos = System.nanoTime()) {
+      if (nowNanos - lastLoadCheckNanos >= LOAD_CHECK_INTERVAL.toNanos()) {
+        lastLoadCheckNanos = nowNanos;
+        session.sealLoadIfAwaited();
+      }
+      long remainingNanos = timeoutNanos - (nowNanos - startNanos);
+      if (queue.awaitMessage(Duration.ofNanos(Math.min(maxWaitNanos, remainingNanos)))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private State handleMessage(State state, FrontendMessage message) {

@@ -5,9 +5,12 @@ import dev.trivet.coordinator.query.ResultLoad;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.LoadWriter;
+import dev.trivet.storage.WriteSummary;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,7 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
   private LoadWriter writer;
   private boolean hasWorkerWrite;
   private @Nullable LoadedRows workerRows;
+  private @Nullable FutureTask<WriteSummary> earlySeal;
 
   OpenLoad(SessionState session, String label, Load load) {
     this.label = label;
@@ -76,7 +80,7 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
   }
 
   boolean matchesTarget(long tableId, String otherLabel) {
-    return load.getTarget().tableId() == tableId && label.equals(otherLabel);
+    return earlySeal == null && load.getTarget().tableId() == tableId && label.equals(otherLabel);
   }
 
   void writeRows(Batch batch) {
@@ -84,14 +88,47 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
     writer.accept(batch);
   }
 
+  /**
+   * Starts to seal the rows if a returned host waits for their copies. The load then takes no more
+   * rows, and {@link #finish} reports a failure. Only between statements.
+   */
+  void sealIfAwaited() {
+    if (earlySeal == null && load.isAwaitedByHost()) {
+      earlySeal = new FutureTask<>(this::sealRows);
+      Thread.startVirtualThread(earlySeal);
+    }
+  }
+
   /** Makes the rows durable, and visible to the transaction. */
   void finish() {
+    if (earlySeal == null) {
+      load.finish(finishWrite());
+    } else {
+      load.stageRows(Futures.await(earlySeal));
+    }
+  }
+
+  private WriteSummary finishWrite() {
     writer.finish();
-    load.finish(workerRows == null ? writer.getSummary() : workerRows.summary());
+    return workerRows == null ? writer.getSummary() : workerRows.summary();
+  }
+
+  private WriteSummary sealRows() {
+    try {
+      WriteSummary summary = finishWrite();
+      load.sealRows(summary);
+      return summary;
+    } catch (RuntimeException error) {
+      load.abortRows();
+      throw error;
+    }
   }
 
   @Override
   public void close() {
+    if (earlySeal != null) {
+      earlySeal.cancel(true);
+    }
     memory.close();
   }
 }

@@ -67,6 +67,16 @@ public final class Session implements AutoCloseable {
         : Duration.ZERO;
   }
 
+  /** Returns whether the transaction has rows of INSERTs that later ones may join. */
+  public boolean hasOpenLoad() {
+    return state.transaction().findOpenLoad().isPresent();
+  }
+
+  /** Starts to seal those rows if a returned host waits for them. Only between messages. */
+  public void sealLoadIfAwaited() {
+    state.transaction().findOpenLoad().ifPresent(OpenLoad::sealIfAwaited);
+  }
+
   public SessionMemory getMemory() {
     return state.memory();
   }

@@ -133,6 +133,10 @@ final class TransactionState {
     return Optional.ofNullable(getOpen().openLoad);
   }
 
+  Optional<OpenLoad> findOpenLoad() {
+    return Optional.ofNullable(open).map(current -> current.openLoad);
+  }
+
   /** Keeps {@code load} until {@link #finishOpenLoad} or the end of the transaction. */
   void setOpenLoad(OpenLoad load) {
     getOpen().openLoad = load;

@@ -1,12 +1,12 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.NodeRates;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeState;
@@ -107,9 +107,25 @@ class OpenLoadHostRestartTest extends LoadFixture {
   void idleTransactionDelaysNoHost() throws SQLException {
     try (SqlClient client = new SqlClient(cluster.connect())) {
       client.execute("BEGIN; INSERT INTO t VALUES (1)");
-      startFirstHostAndAwaitRound();
-      ExpectedFailure.assertBugShows(
-          412, "do not match|did not", () -> assertThat(FIRST_HOST_IDS).allMatch(this::isReady));
+      startFirstHost();
+      SECOND_HOST_IDS.forEach(cluster::killNode);
+      waitUntilDown(SECOND_HOST_IDS);
+
+      client.execute("INSERT INTO t VALUES (2); COMMIT");
+      client.assertRows("SELECT sum(id) FROM t", "3");
+    }
+  }
+
+  @Test
+  void commitFailsAfterTheSealOfAnIdleTransactionHasFailed() throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("BEGIN; INSERT INTO t VALUES (1)");
+      SECOND_HOST_IDS.forEach(cluster::killNode);
+      waitUntilDown(SECOND_HOST_IDS);
+      startFirstHost();
+
+      assertThatThrownBy(() -> client.execute("COMMIT")).hasMessageContaining("bucket");
+      client.assertRows("SELECT count(*) FROM t", "0");
     }
   }
 

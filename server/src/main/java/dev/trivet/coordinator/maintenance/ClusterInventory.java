@@ -3,6 +3,7 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.BucketSet;
@@ -25,11 +26,13 @@ import java.util.stream.IntStream;
  * @param loadsByNode by node id and then by load id; an unsealed load has no buckets
  * @param replies by node id
  * @param damagedLoads by load id and then by node id, those with suspect sections or retained files
+ * @param hostsByNode the hosts of the workers that answered
  */
 record ClusterInventory(
     Map<String, Map<Long, BucketSet>> loadsByNode,
     Map<String, Inventory> replies,
-    Map<Long, Map<String, LoadInventory>> damagedLoads) {
+    Map<Long, Map<String, LoadInventory>> damagedLoads,
+    Map<String, String> hostsByNode) {
   private static final BucketSet NO_BUCKETS = BucketSet.of(IntStream.empty());
 
   static ClusterInventory fetch(
@@ -57,14 +60,16 @@ record ClusterInventory(
             }
           }
         });
-    return new ClusterInventory(loadsByNode, replies, damagedLoads);
+    Map<String, String> hostsByNode = new HashMap<>(HostSeparation.collectHosts(workers));
+    hostsByNode.keySet().retainAll(replies.keySet());
+    return new ClusterInventory(loadsByNode, replies, damagedLoads, hostsByNode);
   }
 
   /** Returns this inventory without the sections of {@code nodeIds}. */
   ClusterInventory excludeSections(List<String> nodeIds) {
     Map<String, Map<Long, BucketSet>> remaining = new TreeMap<>(loadsByNode);
     nodeIds.forEach(remaining::remove);
-    return new ClusterInventory(remaining, replies, damagedLoads);
+    return new ClusterInventory(remaining, replies, damagedLoads, hostsByNode);
   }
 
   Set<String> getNodeIds() {

@@ -6,23 +6,37 @@ import dev.trivet.storage.FileInventory;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StoredLoad;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
  * The space that one round's moves may take on each worker. They leave room for the rewrites that
- * free moved sections and, on a worker whose buckets do not fit, for loads and spills.
+ * free moved sections and, on a worker whose buckets do not fit, for loads and spills. Repairs may
+ * take that room too, but over several rounds, because a request that does not fit fails as a
+ * whole.
  */
 final class MoveSpace {
   /** The part of its capacity that stays free on a worker whose buckets do not fit. */
   private static final double RESERVED_FRACTION = 0.2;
 
   private final Map<Long, Placement> placementsByLoad = new HashMap<>();
+  private final Map<Long, List<FileInventory>> filesByLoad = new HashMap<>();
+  private final Map<Long, Map<Integer, Long>> sectionBytesByLoad = new HashMap<>();
   private final Map<String, Long> incomingBytesByNode = new HashMap<>();
   private final Map<String, Long> availableBytesByNode = new HashMap<>();
+  private final Map<String, Long> maxBytesByNode = new HashMap<>();
+  private final Map<String, Long> repairBytesByNode = new HashMap<>();
 
   MoveSpace(CatalogSnapshot snapshot, ClusterInventory inventory) {
+    inventory.replies().values().stream()
+        .flatMap(reply -> reply.loads().stream())
+        .forEach(
+            load ->
+                filesByLoad
+                    .computeIfAbsent(load.loadId(), _ -> new ArrayList<>())
+                    .addAll(load.files()));
     for (StoredLoad load : snapshot.getState().getStoredLoads().values()) {
       int bucketCount = snapshot.getState().getReplicaMap(load).getBucketCount();
       Placement placement = snapshot.getPlacement().withCoarserBuckets(bucketCount);
@@ -30,7 +44,7 @@ final class MoveSpace {
       for (int bucket : load.buckets().stream().toArray()) {
         for (String nodeId : placement.getReplicas(bucket)) {
           if (!inventory.getBuckets(nodeId, load.loadId()).contains(bucket)) {
-            incomingBytesByNode.merge(nodeId, load.getSectionBytes(), Long::sum);
+            incomingBytesByNode.merge(nodeId, getSectionBytes(load.loadId(), bucket), Long::sum);
           }
         }
       }
@@ -38,13 +52,23 @@ final class MoveSpace {
     inventory
         .replies()
         .forEach(
-            (nodeId, reply) ->
-                availableBytesByNode.put(nodeId, computeAvailableBytes(nodeId, reply)));
+            (nodeId, reply) -> {
+              long maxBytes = (long) (MergeSpace.REQUIRED_FRACTION * reply.freeBytes());
+              maxBytesByNode.put(nodeId, maxBytes);
+              availableBytesByNode.put(nodeId, computeAvailableBytes(nodeId, reply, maxBytes));
+            });
   }
 
   /** Returns the size of the sections that the placement gives a worker, and that it lacks. */
   long getIncomingBytes(String nodeId) {
     return incomingBytesByNode.getOrDefault(nodeId, 0L);
+  }
+
+  /** Returns the size of a section, or 0 if no worker has listed it. */
+  long getSectionBytes(long loadId, int bucket) {
+    return sectionBytesByLoad
+        .computeIfAbsent(loadId, this::collectSectionBytes)
+        .getOrDefault(bucket, 0L);
   }
 
   boolean hasSpace(List<String> nodeIds, long bytes) {
@@ -55,7 +79,34 @@ final class MoveSpace {
     nodeIds.forEach(nodeId -> availableBytesByNode.merge(nodeId, -bytes, Long::sum));
   }
 
-  private long computeAvailableBytes(String nodeId, Inventory reply) {
+  /**
+   * Returns whether this round may add the repair of a section to {@code copies}. One that fits no
+   * round is tried alone: it may fit the last free bytes, and a failure selects a substitute.
+   */
+  boolean tryReserveRepair(List<String> nodeIds, long bytes, CopyPlan copies) {
+    for (String nodeId : nodeIds) {
+      long maxBytes = maxBytesByNode.getOrDefault(nodeId, 0L);
+      if (bytes > maxBytes
+          ? copies.hasRequest(nodeId)
+          : repairBytesByNode.getOrDefault(nodeId, 0L) + bytes > maxBytes) {
+        return false;
+      }
+    }
+    nodeIds.stream()
+        .filter(nodeId -> bytes <= maxBytesByNode.getOrDefault(nodeId, 0L))
+        .forEach(nodeId -> repairBytesByNode.merge(nodeId, bytes, Long::sum));
+    return true;
+  }
+
+  private Map<Integer, Long> collectSectionBytes(long loadId) {
+    Map<Integer, Long> bytesByBucket = new HashMap<>();
+    filesByLoad
+        .getOrDefault(loadId, List.of())
+        .forEach(file -> bytesByBucket.putAll(file.getBytesByBucket()));
+    return bytesByBucket;
+  }
+
+  private long computeAvailableBytes(String nodeId, Inventory reply, long maxBytes) {
     long capacityBytes = reply.freeBytes();
     long growthBytes = getIncomingBytes(nodeId);
     long reservedBytes = 0;
@@ -67,21 +118,20 @@ final class MoveSpace {
       }
       for (FileInventory file : load.files()) {
         long outgoingBytes =
-            file.getSectionBytes()
-                * file.buckets().stream()
-                    .filter(bucket -> bucket < placement.getBucketCount())
-                    .filter(bucket -> !placement.getReplicas(bucket).contains(nodeId))
-                    .count();
+            file.buckets().stream()
+                .filter(bucket -> bucket < placement.getBucketCount())
+                .filter(bucket -> !placement.getReplicas(bucket).contains(nodeId))
+                .mapToLong(bucket -> getSectionBytes(load.loadId(), bucket))
+                .sum();
         if (outgoingBytes + file.unusedBytes() > 0) {
           growthBytes -= outgoingBytes + file.unusedBytes();
           reservedBytes =
               Math.max(
                   reservedBytes,
-                  FileInventory.computeRewriteSpace(file.liveBytes() - outgoingBytes));
+                  FileInventory.computeRewriteSpace(file.getLiveBytes() - outgoingBytes));
         }
       }
     }
-    long maxBytes = (long) (MergeSpace.REQUIRED_FRACTION * reply.freeBytes());
     if (growthBytes > maxBytes) {
       reservedBytes = Math.max(reservedBytes, (long) (RESERVED_FRACTION * capacityBytes));
     }

@@ -2,8 +2,8 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.SnapshotLeases;
+import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
 import dev.trivet.coordinator.transaction.LoadReplicas.OpenLoad;
 import dev.trivet.coordinator.transaction.Transactions;
@@ -102,7 +102,10 @@ record PinnedLoads(
 
   /** Plans the repair of the unrecorded loads, without new copies on {@code unwritableIds}. */
   List<PinnedRepairPlan> planRepairs(
-      CatalogSnapshot snapshot, ClusterInventory inventory, Set<String> unwritableIds) {
+      CatalogSnapshot snapshot,
+      ClusterInventory inventory,
+      Set<String> unwritableIds,
+      MoveSpace space) {
     Set<Long> liveIds = snapshot.getState().getStoredLoads().keySet();
     return findUnrecordedLoads(snapshot.getState()).stream()
         // An open load may have begun after a split that the snapshot lacks.
@@ -115,7 +118,8 @@ record PinnedLoads(
                     latestLoads.contains(load) && !liveIds.contains(load.loadId),
                     snapshot.getPlacement(),
                     inventory,
-                    unwritableIds))
+                    unwritableIds,
+                    space))
         .toList();
   }
 
@@ -123,26 +127,11 @@ record PinnedLoads(
    * Returns the workers that get a copy when a load is sealed, because it writes both replicas to
    * one other host. Unsealed rows cannot be copied, so that host must not stop before then.
    */
-  Set<String> findPendingCopyTargets(Placement placement, Set<String> upIds) {
-    Set<String> targetIds = new HashSet<>();
-    for (long mapId : unsealedMapIds) {
-      ReplicaMap map = Objects.requireNonNull(replicaMaps.get(mapId));
-      if (map.getBucketCount() <= placement.getBucketCount()) {
-        Placement coarser = placement.withCoarserBuckets(map.getBucketCount());
-        Set<String> excluded = new HashSet<>(placement.getNodeIds());
-        excluded.removeAll(upIds);
-        map.nodeIds().forEach(excluded::remove);
-        for (int bucket = 0; bucket < map.getBucketCount(); bucket++) {
-          List<String> current = map.getReplicas(bucket);
-          if (current.stream().allMatch(placement::isMember)) {
-            coarser.chooseReplicas(bucket, current, excluded).stream()
-                .filter(nodeId -> !current.contains(nodeId))
-                .forEach(targetIds::add);
-          }
-        }
-      }
-    }
-    return targetIds;
+  Set<String> findPendingCopyTargets(HostSeparation separation) {
+    return unsealedMapIds.stream()
+        .map(replicaMaps::get)
+        .flatMap(map -> separation.findTargets(map).stream())
+        .collect(Collectors.toSet());
   }
 
   private ReplicaMap getMap(PinnedLoad load) {

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.coordinator.maintenance.PinnedLoads.PinnedLoad;
+import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
@@ -30,6 +31,8 @@ final class PinnedRepairPlan {
   private final ClusterInventory inventory;
   private final Placement placement;
   private final Set<String> unwritableIds;
+  private final HostSeparation separation;
+  private final MoveSpace space;
   private final CopyPlan copies;
   private final Map<Integer, List<String>> movedReplicas = new HashMap<>();
   private final Set<String> laggingNodeIds = new HashSet<>();
@@ -41,12 +44,15 @@ final class PinnedRepairPlan {
       boolean isMovable,
       Placement placement,
       ClusterInventory inventory,
-      Set<String> unwritableIds) {
+      Set<String> unwritableIds,
+      MoveSpace space) {
     this.load = load;
     this.map = map;
     this.inventory = inventory;
     this.placement = placement.withCoarserBuckets(map.getBucketCount());
     this.unwritableIds = unwritableIds;
+    this.space = space;
+    separation = new HostSeparation(this.placement, inventory.hostsByNode());
     copies = new CopyPlan(load.loadId(), inventory);
     Map<Integer, List<String>> holdersByBucket = inventory.getHolders(load.loadId());
     for (int bucket : load.buckets().stream().toArray()) {
@@ -114,8 +120,7 @@ final class PinnedRepairPlan {
         current.stream().filter(id -> holders.contains(id) || isTemporarilyDown(id)).toList();
     // A retiring worker is not spare before the load is released, so its copy counts.
     if (kept.equals(current)
-        && (current.equals(placement.getReplicas(bucket))
-            || !current.stream().allMatch(placement::isMember))) {
+        && (current.equals(placement.getReplicas(bucket)) || !separation.isOnOneHost(current))) {
       return current;
     }
     List<String> excluded =
@@ -123,6 +128,9 @@ final class PinnedRepairPlan {
             .filter(id -> !isUp(id) || unwritableIds.contains(id))
             .filter(id -> !kept.contains(id) && !holders.contains(id))
             .toList();
+    if (kept.equals(current) && separation.findTarget(bucket, current, excluded).isEmpty()) {
+      return current;
+    }
     // Of two replicas on one host, the first stays.
     List<String> preferred =
         Stream.of(
@@ -145,8 +153,11 @@ final class PinnedRepairPlan {
     for (String nodeId : replicas) {
       if (!holders.contains(nodeId) && placement.isMember(nodeId) && isUp(nodeId)) {
         laggingNodeIds.add(nodeId);
-        if (!unwritableIds.contains(nodeId)) {
-          copies.addCopy(nodeId, bucket, holders);
+        if (!unwritableIds.contains(nodeId)
+            && (holders.isEmpty()
+                || space.tryReserveRepair(
+                    List.of(nodeId), space.getSectionBytes(load.loadId(), bucket), copies))) {
+          copies.addCopy(nodeId, bucket, holders, false);
         }
       }
     }

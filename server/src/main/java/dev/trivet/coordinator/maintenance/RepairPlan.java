@@ -1,12 +1,16 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
+import dev.trivet.catalog.Table;
+import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +24,8 @@ import java.util.stream.Stream;
  * the sections that it has, so a restart moves no data.
  */
 final class RepairPlan {
+  private record SectionRepair(int bucket, List<String> holders, List<String> chosen) {}
+
   private final StoredLoad load;
   private final MoveThrottle throttle;
   private final MoveSpace space;
@@ -31,10 +37,11 @@ final class RepairPlan {
   private final ClusterInventory inventory;
   private final CopyPlan copies;
   private final Set<String> laggingNodeIds = new HashSet<>();
+  private final HostSeparation separation;
+  private final List<SectionRepair> substituteRepairs = new ArrayList<>();
   private boolean hasDeferredMoves;
 
-  /** Plans the repair, without new copies on {@code unwritableIds}. */
-  RepairPlan(
+  private RepairPlan(
       StoredLoad load,
       ReplicaMap replicaMap,
       Placement placement,
@@ -51,6 +58,7 @@ final class RepairPlan {
     this.inventory = inventory;
     copies = new CopyPlan(load.loadId(), inventory);
     this.placement = placement.withCoarserBuckets(replicaMap.getBucketCount());
+    separation = new HostSeparation(this.placement, inventory.hostsByNode());
     currentReplicas = ReplicaMaps.listReplicas(replicaMap);
     Set<String> noCopyIds = new HashSet<>(placement.getNodeIds());
     noCopyIds.removeAll(inventory.getNodeIds());
@@ -65,6 +73,36 @@ final class RepairPlan {
                     holders.getOrDefault(bucket, List.of()),
                     inventory.getNodeIds(),
                     noCopyIds));
+  }
+
+  /**
+   * Returns the plans by load id, without new copies on {@code unwritableIds}. A worker's space
+   * goes to its own buckets before those for which it is a substitute.
+   */
+  static Map<Long, RepairPlan> planLoads(
+      CatalogSnapshot snapshot,
+      ClusterInventory inventory,
+      Set<String> unwritableIds,
+      MoveThrottle throttle,
+      MoveSpace space) {
+    TemporaryMoves temporaryMoves = new TemporaryMoves(snapshot, inventory, space, unwritableIds);
+    Map<Long, RepairPlan> plans = new LinkedHashMap<>();
+    for (StoredLoad load :
+        snapshot.getTables().stream().flatMap(Table::streamStoredLoads).toList()) {
+      plans.put(
+          load.loadId(),
+          new RepairPlan(
+              load,
+              snapshot.getState().getReplicaMap(load),
+              snapshot.getPlacement(),
+              inventory,
+              unwritableIds,
+              throttle,
+              space,
+              temporaryMoves));
+    }
+    plans.values().forEach(plan -> plan.substituteRepairs.forEach(plan::planRepair));
+    return plans;
   }
 
   CopyPlan getCopies() {
@@ -140,25 +178,40 @@ final class RepairPlan {
         .forEach(keptIds::add);
     excluded.removeAll(keptIds);
     List<String> chosen = placement.chooseReplicas(bucket, preferred, excluded);
-    // This is no deferred move, which would delay the deletions that free the space. The repair of
-    // a lost copy may take all space, and so may the separation of two copies on one host.
-    if (!holders.isEmpty()
-        && current.size() >= placement.getReplicaCount()
-        && keptIds.containsAll(current)
-        && !space.hasSpace(listTargets(holders, chosen), load.getSectionBytes())
-        && !needsSecondHost(bucket, current, excluded)) {
+    // The repair of a lost copy may take all space, and so may the separation of two copies on one
+    // host.
+    boolean isRepair =
+        holders.isEmpty()
+            || current.size() < placement.getReplicaCount()
+            || !keptIds.containsAll(current)
+            || separation.findTarget(bucket, current, excluded).isPresent();
+    List<String> targets = listTargets(holders, chosen);
+    // This is no deferred move, which would delay the deletions that free the space.
+    if (!isRepair && !space.hasSpace(targets, space.getSectionBytes(load.loadId(), bucket))) {
       return;
     }
     preferred.stream().filter(nodeId -> !holders.contains(nodeId)).forEach(laggingNodeIds::add);
-    if (chosen.size() >= placement.getReplicaCount()
-        && !(holders.isEmpty() && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty())) {
+    if (chosen.size() < placement.getReplicaCount()
+        || (holders.isEmpty() && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty())) {
+      return;
+    }
+    // A section without a holder has a request of its own, and may be beyond repair.
+    if (!isRepair || holders.isEmpty()) {
       planCopies(bucket, holders, chosen);
+    } else if (placement.homes().get(bucket).containsAll(targets)) {
+      planRepair(new SectionRepair(bucket, holders, chosen));
+    } else {
+      substituteRepairs.add(new SectionRepair(bucket, holders, chosen));
     }
   }
 
-  private boolean needsSecondHost(int bucket, List<String> current, Set<String> excluded) {
-    return current.stream().allMatch(placement::isMember)
-        && !current.containsAll(placement.chooseReplicas(bucket, current, excluded));
+  private void planRepair(SectionRepair repair) {
+    if (space.tryReserveRepair(
+        listTargets(repair.holders, repair.chosen),
+        space.getSectionBytes(load.loadId(), repair.bucket),
+        copies)) {
+      planCopies(repair.bucket, repair.holders, repair.chosen);
+    }
   }
 
   private List<String> listTargets(List<String> holders, List<String> chosen) {
@@ -179,8 +232,11 @@ final class RepairPlan {
       hasDeferredMoves = true;
       return;
     }
-    space.reserveSpace(targets, load.getSectionBytes());
-    targets.forEach(nodeId -> copies.addCopy(nodeId, bucket, sources));
+    space.reserveSpace(targets, space.getSectionBytes(load.loadId(), bucket));
+    targets.forEach(
+        nodeId ->
+            copies.addCopy(
+                nodeId, bucket, sources, !placement.homes().get(bucket).contains(nodeId)));
     if (!chosen.equals(currentReplicas.get(bucket))) {
       movedReplicas.put(bucket, chosen);
     }

@@ -8,6 +8,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeConfig;
@@ -24,13 +25,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,9 +92,7 @@ final class Repairer {
    * put both homes of a bucket on one host. Returns whether it did.
    */
   boolean separateHosts(Placement placement, List<WorkerStatus> upWorkers) {
-    Map<String, String> hosts =
-        upWorkers.stream()
-            .collect(Collectors.toMap(WorkerStatus::getNodeId, worker -> worker.address().host()));
+    Map<String, String> hosts = HostSeparation.collectHosts(upWorkers);
     // While a cluster starts on other machines, a mix of old and new names would move data in vain.
     if (!placement.getNodeIds().stream()
         .allMatch(id -> hosts.containsKey(id) || placement.replacedNodeIds().contains(id))) {
@@ -156,23 +155,14 @@ final class Repairer {
         .removeIf(since -> hasElapsed(since, timing.failureTimeout().multipliedBy(2)));
     throttle.updateRates(workers);
     MoveSpace space = new MoveSpace(snapshot, inventory);
-    TemporaryMoves temporaryMoves =
-        new TemporaryMoves(snapshot, inventory, space, unwritableSinceNanos.keySet());
     List<Repair> repairs = new ArrayList<>();
     Set<Long> loadIds = new HashSet<>();
     Set<String> laggingIds = new HashSet<>();
+    Map<Long, RepairPlan> plans =
+        RepairPlan.planLoads(snapshot, inventory, unwritableSinceNanos.keySet(), throttle, space);
     for (Table table : snapshot.getTables()) {
       for (StoredLoad load : table.streamStoredLoads().toList()) {
-        RepairPlan plan =
-            new RepairPlan(
-                load,
-                snapshot.getState().getReplicaMap(load),
-                snapshot.getPlacement(),
-                inventory,
-                unwritableSinceNanos.keySet(),
-                throttle,
-                space,
-                temporaryMoves);
+        RepairPlan plan = Objects.requireNonNull(plans.get(load.loadId()));
         laggingIds.addAll(plan.getLaggingNodeIds());
         if (!plan.isEmpty()) {
           loadIds.add(load.loadId());
@@ -187,13 +177,14 @@ final class Repairer {
       }
     }
     for (PinnedRepairPlan plan :
-        pinned.planRepairs(snapshot, inventory, unwritableSinceNanos.keySet())) {
+        pinned.planRepairs(snapshot, inventory, unwritableSinceNanos.keySet(), space)) {
       laggingIds.addAll(plan.getLaggingNodeIds());
       plan.createRepair(round, pinned.coordinatorIds()).ifPresent(repairs::add);
     }
     repairs.forEach(repair -> loadIds.add(repair.copies.getLoadId()));
     laggingIds.addAll(
-        pinned.findPendingCopyTargets(snapshot.getPlacement(), inventory.getNodeIds()));
+        pinned.findPendingCopyTargets(
+            new HostSeparation(snapshot.getPlacement(), inventory.hostsByNode())));
     reportProgress(round, workers, inventory, laggingIds);
     return new PlannedRepairs(snapshot.getPlacement().epoch(), repairs, loadIds);
   }
@@ -228,7 +219,11 @@ final class Repairer {
 
   private Optional<Change> runRepair(MaintenanceRound round, Repair repair) {
     long startNanos = clock.getNanoTime();
-    if (copySections(round, repair.copies.getCopies()) && repair.storedBytes >= MAX_BATCH_BYTES) {
+    boolean hasSucceeded = true;
+    for (Map<String, CopySections> requests : repair.copies.getCopies()) {
+      hasSucceeded &= copySections(round, requests);
+    }
+    if (hasSucceeded && repair.storedBytes >= MAX_BATCH_BYTES) {
       // Repair takes at most half of any disk's or link's time. The time of a small copy is mostly
       // its wait behind queries, which is no reason to pause.
       clock.sleep(Duration.ofNanos(clock.getNanoTime() - startNanos));

@@ -10,16 +10,19 @@ import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Chooses substitutes for the live sections of a file that its worker has no space to rewrite. Once
  * they have moved like any others, the worker deletes or rewrites the file, and repair moves them
- * back. Each round derives the choice from its inventory alone.
+ * back. A substitute needs no space for a section that one of its files still has. Each round
+ * derives the choice from its inventory alone.
  */
 final class TemporaryMoves {
   private record SectionId(long loadId, int bucket) {}
@@ -34,6 +37,12 @@ final class TemporaryMoves {
   /** For each usable member, most of what remains free once it has all its own sections. */
   private final Map<String, Long> spareBytesByNode = new TreeMap<>();
 
+  private final Map<String, Inventory> members;
+  private final Map<Long, Map<Integer, List<String>>> restorableCopiesByLoad = new HashMap<>();
+
+  /** The workers with a planned file, which are no substitutes. */
+  private final Set<String> plannedNodeIds = new HashSet<>();
+
   TemporaryMoves(
       CatalogSnapshot snapshot,
       ClusterInventory inventory,
@@ -42,7 +51,7 @@ final class TemporaryMoves {
     this.snapshot = snapshot;
     this.inventory = inventory;
     loads = snapshot.getState().getStoredLoads();
-    Map<String, Inventory> members = new TreeMap<>(inventory.replies());
+    members = new TreeMap<>(inventory.replies());
     members.keySet().retainAll(snapshot.getPlacement().getNodeIds());
     snapshot.getPlacement().replacedNodeIds().forEach(members::remove);
     members.forEach(
@@ -68,7 +77,7 @@ final class TemporaryMoves {
       StoredLoad load = loads.get(stored.loadId());
       for (FileInventory file : stored.files()) {
         if (load != null && file.unusedBytes() > 0) {
-          if (FileInventory.computeRewriteSpace(file.liveBytes()) <= reply.freeBytes()) {
+          if (FileInventory.computeRewriteSpace(file.getLiveBytes()) <= reply.freeBytes()) {
             return;
           }
           candidates.add(new LoadFile(load, file));
@@ -78,48 +87,92 @@ final class TemporaryMoves {
     // Each move adds to the unused bytes, so later rounds continue with the same file.
     candidates.sort(Comparator.comparingLong(candidate -> -candidate.file.unusedBytes()));
     for (LoadFile candidate : candidates) {
-      if (tryPlanFile(nodeId, reply.freeBytes(), candidate.load, candidate.file)) {
+      if (tryPlanFile(nodeId, reply.freeBytes(), candidate.load, candidate.file, Map.of())) {
+        return;
+      }
+    }
+    // Only as a fallback, because a restored section delays the rewrite of its own file.
+    for (LoadFile candidate : candidates) {
+      if (tryPlanFile(
+          nodeId,
+          reply.freeBytes(),
+          candidate.load,
+          candidate.file,
+          restorableCopiesByLoad.computeIfAbsent(
+              candidate.load.loadId(), this::findRestorableCopies))) {
         return;
       }
     }
   }
 
   /** Plans nothing unless the rewrite of the sections without a substitute fits the worker. */
-  private boolean tryPlanFile(String nodeId, long freeBytes, StoredLoad load, FileInventory file) {
+  private boolean tryPlanFile(
+      String nodeId,
+      long freeBytes,
+      StoredLoad load,
+      FileInventory file,
+      Map<Integer, List<String>> restorableCopies) {
     ReplicaMap map = snapshot.getState().getReplicaMap(load);
     Placement placement = snapshot.getPlacement().withCoarserBuckets(map.getBucketCount());
     Map<String, Long> spareBytes = new TreeMap<>(spareBytesByNode);
     Map<SectionId, List<String>> planned = new HashMap<>();
+    Map<Integer, Long> bytesByBucket = file.getBytesByBucket();
     for (int bucket : file.buckets().stream().filter(load.buckets()::contains).toArray()) {
+      long sectionBytes = bytesByBucket.getOrDefault(bucket, 0L);
       SectionId section = new SectionId(load.loadId(), bucket);
       List<String> current = replicasBySection.getOrDefault(section, map.getReplicas(bucket));
       if (!current.contains(nodeId)) {
         planned.put(section, current);
       } else if (map.getReplicas(bucket).stream()
           .allMatch(id -> inventory.getBuckets(id, load.loadId()).contains(bucket))) {
-        for (String substituteId : listSubstitutes(spareBytes, file.getSectionBytes())) {
+        List<String> restoringIds = restorableCopies.getOrDefault(bucket, List.of());
+        List<String> substituteIds = new ArrayList<>(restoringIds);
+        substituteIds.addAll(listSubstitutes(spareBytes, sectionBytes));
+        substituteIds.removeAll(plannedNodeIds);
+        for (String substituteId : substituteIds) {
           List<String> replicas =
               current.stream().map(id -> id.equals(nodeId) ? substituteId : id).toList();
           // The placement changes a pair that has a retired worker or shares a host.
           if (!current.contains(substituteId)
               && placement.chooseReplicas(bucket, replicas, List.of()).equals(replicas)) {
-            spareBytes.merge(substituteId, -file.getSectionBytes(), Long::sum);
+            if (!restoringIds.contains(substituteId)) {
+              spareBytes.merge(substituteId, -sectionBytes, Long::sum);
+            }
             planned.put(section, replicas);
             break;
           }
         }
       }
     }
+    planned.keySet().forEach(section -> bytesByBucket.remove(section.bucket));
     long rewriteBytes =
         FileInventory.computeRewriteSpace(
-            (file.buckets().size() - planned.size()) * file.getSectionBytes());
+            bytesByBucket.values().stream().mapToLong(Long::longValue).sum());
     if (rewriteBytes > freeBytes) {
       return false;
     }
     replicasBySection.putAll(planned);
     spareBytesByNode.putAll(spareBytes);
     spareBytesByNode.remove(nodeId);
+    plannedNodeIds.add(nodeId);
     return true;
+  }
+
+  /** Returns by bucket the workers that have the section in a file, whether live or deleted. */
+  private Map<Integer, List<String>> findRestorableCopies(long loadId) {
+    Map<Integer, List<String>> copies = new HashMap<>();
+    members.forEach(
+        (nodeId, reply) ->
+            reply.loads().stream()
+                .filter(load -> load.loadId() == loadId)
+                .flatMap(load -> load.files().stream())
+                .flatMapToInt(
+                    file ->
+                        IntStream.concat(
+                            file.buckets().stream(), file.restorableBuckets().stream()))
+                .forEach(
+                    bucket -> copies.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(nodeId)));
+    return copies;
   }
 
   /** Returns the workers with at least {@code minBytes} to spare, in descending order of that. */

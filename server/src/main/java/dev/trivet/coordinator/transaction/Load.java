@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * that is not finished is aborted when its transaction ends.
  */
 public final class Load {
+  private final Transactions transactions;
   private final Catalog catalog;
   private final LoadDefinition definition;
   private final FailureDiagnoser diagnoser;
@@ -31,6 +32,7 @@ public final class Load {
 
   Load(Transactions transactions, LoadDefinition definition, Placement placement) {
     Table table = definition.table();
+    this.transactions = transactions;
     this.definition = definition;
     catalog = transactions.getCatalog();
     lastMaps = transactions.getLastReplicaMaps();
@@ -59,12 +61,36 @@ public final class Load {
    * @param summary merged over all writers, each of which has finished
    */
   public void finish(WriteSummary summary) {
+    sealRows(summary);
+    stageRows(summary);
+  }
+
+  /** Returns whether a host is {@code catching_up} until this load is sealed and copied to it. */
+  public boolean isAwaitedByHost() {
+    return !new HostSeparation(
+            getLocalPlacement(),
+            HostSeparation.collectHosts(transactions.getMembership().getUpWorkers()))
+        .findTargets(getTarget().replicaMap())
+        .isEmpty();
+  }
+
+  /** Aborts the load before its transaction ends, which must not commit. Any thread may call it. */
+  public void abortRows() {
+    transactions.abortLoads(List.of(record.loadId()));
+  }
+
+  /** The first step of {@link #finish}. It may run beside the transaction's own thread. */
+  public void sealRows(WriteSummary summary) {
     if (isStaged()) {
       throw new IllegalStateException("load " + record.loadId() + " is already finished");
     }
     replicas.sealRows(summary);
-    updateCopies(
-        () -> replicas.restoreCopies(Objects.requireNonNull(catalog.getLocalState().placement())));
+    updateCopies(() -> replicas.restoreCopies(getLocalPlacement()));
+  }
+
+  /** The second step of {@link #finish}. */
+  public void stageRows(WriteSummary summary) {
+    updateStoredLoad();
     definition.onFinish().accept(this, summary.statistics().withSections(replicas.getSections()));
   }
 
@@ -79,15 +105,23 @@ public final class Load {
           catalog.getLocalState().applyChanges(List.of(new Change.RequireRunning(record.loadId())));
       throw e;
     }
+    updateStoredLoad();
   }
 
   private void updateCopies(Runnable update) {
-    storedLoad =
-        diagnoser.callWithConfirmedView(
-            () -> {
-              update.run();
-              return replicas.getStoredLoad().withColumns(definition.columns());
-            });
+    diagnoser.callWithConfirmedView(
+        () -> {
+          update.run();
+          return true;
+        });
+  }
+
+  private void updateStoredLoad() {
+    storedLoad = replicas.getStoredLoad().withColumns(definition.columns());
+  }
+
+  private Placement getLocalPlacement() {
+    return Objects.requireNonNull(catalog.getLocalState().placement());
   }
 
   boolean isStaged() {

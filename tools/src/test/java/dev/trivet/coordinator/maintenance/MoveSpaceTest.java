@@ -28,25 +28,44 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Runs the leader's plans on a model of the workers' files, in which no copy may exceed a disk. */
+/** Runs the leader's plans on a model of the workers' files. */
 class MoveSpaceTest {
   private static final long SECTION_BYTES = 1000;
   private static final int BUCKET_COUNT = 32;
   private static final int MAX_ROUND_COUNT = 200;
+  private static final int UNWRITABLE_ROUND_COUNT = 12;
 
-  private record DataFile(String nodeId, long loadId, BucketSet buckets, long bytes) {
+  /** Its first bucket is as large as all others together. */
+  private static final long SKEWED_LOAD_ID = 100;
+
+  private record DataFile(String nodeId, long loadId, BucketSet buckets, BucketSet writtenBuckets) {
+    long getBytes() {
+      return streamSectionBytes(loadId, writtenBuckets).sum();
+    }
+
+    DataFile withBuckets(IntStream newBuckets) {
+      return new DataFile(nodeId, loadId, BucketSet.of(newBuckets), writtenBuckets);
+    }
+
     long getLiveBytes() {
-      return buckets.size() * SECTION_BYTES;
+      return streamSectionBytes(loadId, buckets).sum();
     }
 
     FileInventory createInventory() {
       long liveBytes = getLiveBytes();
-      return new FileInventory(buckets, liveBytes, liveBytes < 0.9 * bytes ? bytes - liveBytes : 0);
+      boolean isSparse = liveBytes < 0.9 * getBytes();
+      return new FileInventory(
+          buckets,
+          streamSectionBytes(loadId, buckets).toArray(),
+          isSparse ? getBytes() - liveBytes : 0,
+          BucketSet.of(
+              writtenBuckets.stream().filter(bucket -> isSparse && !buckets.contains(bucket))));
     }
   }
 
@@ -54,6 +73,13 @@ class MoveSpaceTest {
   private final Map<Long, ReplicaMap> mapsByLoad = new TreeMap<>();
   private final Map<String, Long> capacityBytesByNode = new TreeMap<>();
   private final Set<String> laggingIds = new HashSet<>();
+  private final Set<String> downIds = new HashSet<>();
+  private final Map<String, Integer> failedRoundsByNode = new HashMap<>();
+  private int roundNumber;
+
+  /** Unless this is set, a copy that exceeds a disk fails the test. */
+  private boolean mayFailCopies;
+
   private Placement placement = Placement.create(createNodes(3));
 
   @ParameterizedTest
@@ -104,20 +130,100 @@ class MoveSpaceTest {
     assertMoveIsComplete();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 0.65", "2, 0.73", "5, 0.65", "5, 0.73"})
+  void replacementOfADeadWorkerRelievesTheFullOnes(int loadCount, double usedFraction) {
+    storeLoads(loadCount, usedFraction);
+    mayFailCopies = usedFraction > 2.0 / 3;
+    replaceLastWorker();
+    assertMoveIsComplete();
+    capacityBytesByNode.forEach(
+        (nodeId, bytes) -> assertThat(getFreeBytes(nodeId)).isGreaterThan(bytes / 10));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "5, false", "5, true"})
+  void hostGetsItsCopiesIfItsWorkersReturnOneAfterTheOther(int loadCount, boolean isReplaced) {
+    storeLoadsOnOneHost(loadCount, 0.6);
+    mayFailCopies = true;
+    downIds.add("w3");
+    placement = placement.withReplacedNodes(isReplaced ? downIds : Set.of());
+    IntStream.range(0, UNWRITABLE_ROUND_COUNT / 2).forEach(_ -> runRound());
+    downIds.clear();
+    placement = placement.withReplacedNodes(downIds);
+    runRounds();
+    assertMoveIsComplete();
+    assertThat(files).allMatch(file -> file.createInventory().unusedBytes() == 0);
+  }
+
   @Test
-  void replacementOfADeadWorkerRelievesTheFullOnes() {
-    storeLoads(1, 0.65);
-    files.removeIf(file -> file.nodeId.equals("w2"));
-    capacityBytesByNode.remove("w2");
-    resizeCluster(2);
-    resizeCluster(3);
+  void secondHostGetsItsCopiesAlthoughAHolderIsRetiring() {
+    storeLoadsOnOneHost(5, 0.99);
+    changeNodes(placement.nodes().subList(1, 4));
+    assertMoveIsComplete();
+  }
+
+  @Test
+  void temporaryCopiesLeaveNoSparseFileOnTheirSubstitutes() {
+    placement = Placement.create(createNodes(5));
+    storeLoads(1, 0.64);
+    replaceLastWorker();
+    assertMoveIsComplete();
+  }
+
+  @Test
+  void fileThatFillsMostOfEveryDiskIsFreed() {
+    storeLoads(1, 0.73);
+    mayFailCopies = true;
+    replaceLastWorker();
     ExpectedFailure.assertBugShows(
-        411,
-        "free bytes.*to be greater than",
+        441,
+        "unused bytes",
         () ->
-            assertThat(getFreeBytes("w0"))
-                .as("free bytes")
-                .isGreaterThan(capacityBytesByNode.get("w0") / 10));
+            assertThat(files.stream().mapToLong(file -> file.createInventory().unusedBytes()).sum())
+                .as("unused bytes")
+                .isZero());
+  }
+
+  @Test
+  void moveOfASkewedBucketWaitsForItsOwnSize() {
+    storeLoads(LongStream.of(SKEWED_LOAD_ID), 0.5);
+    String holderId = placement.getReplicas(0).getFirst();
+    changeNodes(
+        placement.nodes().stream().filter(node -> !node.nodeId().equals(holderId)).toList());
+    assertThat(describeLoad(holderId, SKEWED_LOAD_ID).buckets().stream()).containsExactly(0);
+  }
+
+  private static LongStream streamSectionBytes(long loadId, BucketSet buckets) {
+    return buckets.stream()
+        .mapToLong(
+            bucket ->
+                loadId == SKEWED_LOAD_ID && bucket == 0
+                    ? (BUCKET_COUNT - 1) * SECTION_BYTES
+                    : SECTION_BYTES);
+  }
+
+  /** The worker dies and is retired. An empty one is added after the repair. */
+  private void replaceLastWorker() {
+    List<String> nodeIds = placement.getNodeIds();
+    files.removeIf(file -> file.nodeId.equals(nodeIds.getLast()));
+    capacityBytesByNode.remove(nodeIds.getLast());
+    resizeCluster(nodeIds.size() - 1);
+    resizeCluster(nodeIds.size());
+  }
+
+  /** Stores all copies on w0 and w1. Their own fill {@code usedFraction} of w2 and w3. */
+  private void storeLoadsOnOneHost(int loadCount, double usedFraction) {
+    placement = Placement.create(createNodes(2));
+    storeLoads(loadCount, 0.1);
+    placement =
+        Placement.create(
+            IntStream.range(0, 4)
+                .mapToObj(
+                    index -> new Placement.Node("w" + index, index < 2 ? "host" : "other-host", 1))
+                .toList());
+    long capacityBytes = (long) (SECTION_BYTES * BUCKET_COUNT * loadCount / (2 * usedFraction));
+    List.of("w2", "w3").forEach(nodeId -> capacityBytesByNode.put(nodeId, capacityBytes));
   }
 
   private static List<Placement.Node> createNodes(int workerCount) {
@@ -133,7 +239,11 @@ class MoveSpaceTest {
   }
 
   private void storeLoads(int loadCount, double usedFraction) {
-    for (long loadId = 1; loadId <= loadCount; loadId++) {
+    storeLoads(LongStream.rangeClosed(1, loadCount), usedFraction);
+  }
+
+  private void storeLoads(LongStream loadIds, double usedFraction) {
+    for (long loadId : loadIds.toArray()) {
       mapsByLoad.put(loadId, ReplicaMaps.createMap(placement.replicas()));
       for (String nodeId : placement.getNodeIds()) {
         addFile(
@@ -150,13 +260,13 @@ class MoveSpaceTest {
 
   private void addFile(String nodeId, long loadId, IntStream buckets) {
     BucketSet bucketSet = BucketSet.of(buckets);
-    files.add(new DataFile(nodeId, loadId, bucketSet, bucketSet.size() * SECTION_BYTES));
+    files.add(new DataFile(nodeId, loadId, bucketSet, bucketSet));
   }
 
   private long getUsedBytes(String nodeId) {
     return files.stream()
         .filter(file -> file.nodeId.equals(nodeId))
-        .mapToLong(DataFile::bytes)
+        .mapToLong(DataFile::getBytes)
         .sum();
   }
 
@@ -168,18 +278,25 @@ class MoveSpaceTest {
     changeNodes(createNodes(workerCount));
   }
 
-  /** Changes the placement, and runs rounds until one changes nothing. */
   private void changeNodes(List<Placement.Node> nodes) {
     placement = placement.withNodes(nodes);
     long capacityBytes = capacityBytesByNode.get("w0");
     placement
         .getNodeIds()
         .forEach(nodeId -> capacityBytesByNode.putIfAbsent(nodeId, capacityBytes));
+    runRounds();
+  }
+
+  /** Runs rounds until they have changed nothing for longer than a failed copy has an effect. */
+  private void runRounds() {
+    int idleRoundCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       List<DataFile> oldFiles = List.copyOf(files);
-      Set<Long> movingIds = runRepairs();
-      deleteSurplusSections(movingIds);
-      if (movingIds.isEmpty() && files.equals(oldFiles)) {
+      Set<Long> movingIds = runRound();
+      idleRoundCount = files.equals(oldFiles) ? idleRoundCount + 1 : 0;
+      if (mayFailCopies
+          ? idleRoundCount > 2 * UNWRITABLE_ROUND_COUNT
+          : idleRoundCount > 0 && movingIds.isEmpty()) {
         return;
       }
     }
@@ -187,32 +304,54 @@ class MoveSpaceTest {
   }
 
   /** Returns the loads whose plans were not empty. */
-  private Set<Long> runRepairs() {
+  private Set<Long> runRound() {
+    roundNumber++;
+    failedRoundsByNode.values().removeIf(failed -> roundNumber - failed > UNWRITABLE_ROUND_COUNT);
     CatalogSnapshot snapshot = createSnapshot();
     ClusterInventory inventory = createInventory();
     MoveSpace space = new MoveSpace(snapshot, inventory);
-    TemporaryMoves temporaryMoves = new TemporaryMoves(snapshot, inventory, space, Set.of());
     MoveThrottle throttle = new MoveThrottle(Clock.getSystemClock(), Duration.ofDays(1));
     Set<Long> movingIds = new HashSet<>();
     laggingIds.clear();
-    for (StoredLoad load : snapshot.getTable(1).loads()) {
-      ReplicaMap map = mapsByLoad.get(load.loadId());
-      RepairPlan plan =
-          new RepairPlan(
-              load, map, placement, inventory, Set.of(), throttle, space, temporaryMoves);
-      laggingIds.addAll(plan.getLaggingNodeIds());
-      if (!plan.isEmpty()) {
-        movingIds.add(load.loadId());
-        plan.getCopies().getCopies().forEach(this::copySections);
-        mapsByLoad.put(load.loadId(), plan.getRepairedMap((_, _) -> true));
-      }
-    }
+    RepairPlan.planLoads(snapshot, inventory, failedRoundsByNode.keySet(), throttle, space)
+        .forEach(
+            (loadId, plan) -> {
+              laggingIds.addAll(plan.getLaggingNodeIds());
+              if (!plan.isEmpty()) {
+                movingIds.add(loadId);
+                plan.getCopies()
+                    .getCopies()
+                    .forEach(requests -> requests.forEach(this::copySections));
+                mapsByLoad.put(
+                    loadId,
+                    plan.getRepairedMap(
+                        (nodeId, bucket) ->
+                            describeLoad(nodeId, loadId).buckets().contains(bucket)));
+              }
+            });
+    deleteSurplusSections(movingIds);
     return movingIds;
   }
 
   private void copySections(String nodeId, CopySections request) {
-    addFile(nodeId, request.loadId(), request.sections().stream().mapToInt(SectionSource::bucket));
-    assertThat(getFreeBytes(nodeId)).as("free bytes of " + nodeId).isNotNegative();
+    Set<Integer> buckets =
+        new HashSet<>(request.sections().stream().map(SectionSource::bucket).toList());
+    files.replaceAll(
+        file ->
+            file.nodeId.equals(nodeId) && file.loadId == request.loadId()
+                ? file.withBuckets(
+                    IntStream.concat(
+                        file.buckets.stream(),
+                        file.createInventory().restorableBuckets().stream()
+                            .filter(buckets::remove)))
+                : file);
+    BucketSet copied = BucketSet.of(buckets.stream().mapToInt(Integer::intValue));
+    if (streamSectionBytes(request.loadId(), copied).sum() > getFreeBytes(nodeId)) {
+      assertThat(mayFailCopies).as("a copy may exceed the disk of " + nodeId).isTrue();
+      failedRoundsByNode.put(nodeId, roundNumber);
+    } else if (!buckets.isEmpty()) {
+      addFile(nodeId, request.loadId(), copied.stream());
+    }
   }
 
   /** Also rewrites the sparse files that fit. */
@@ -220,18 +359,22 @@ class MoveSpaceTest {
     for (int index = 0; index < files.size(); index++) {
       DataFile file = files.get(index);
       ReplicaMap map = mapsByLoad.get(file.loadId);
-      BucketSet buckets =
-          movingIds.contains(file.loadId)
-              ? file.buckets
-              : BucketSet.of(
-                  file.buckets.stream()
-                      .filter(bucket -> map.getReplicas(bucket).contains(file.nodeId)));
-      FileInventory remaining =
-          new DataFile(file.nodeId, file.loadId, buckets, file.bytes).createInventory();
-      boolean hasSpace =
-          FileInventory.computeRewriteSpace(remaining.liveBytes()) <= getFreeBytes(file.nodeId);
-      long bytes = file.bytes - (hasSpace ? remaining.unusedBytes() : 0);
-      files.set(index, new DataFile(file.nodeId, file.loadId, buckets, bytes));
+      DataFile remaining =
+          file.withBuckets(
+              file.buckets.stream()
+                  .filter(
+                      bucket ->
+                          movingIds.contains(file.loadId)
+                              || map.getReplicas(bucket).contains(file.nodeId)));
+      boolean isRewritten =
+          remaining.createInventory().unusedBytes() > 0
+              && FileInventory.computeRewriteSpace(remaining.getLiveBytes())
+                  <= getFreeBytes(file.nodeId);
+      files.set(
+          index,
+          isRewritten
+              ? new DataFile(file.nodeId, file.loadId, remaining.buckets, remaining.buckets)
+              : remaining);
     }
     files.removeIf(file -> file.buckets.size() == 0);
   }
@@ -242,7 +385,8 @@ class MoveSpaceTest {
     mapsByLoad.forEach(
         (loadId, map) ->
             loads.add(
-                new StoredLoad(loadId, 100, buckets, map.id(), BUCKET_COUNT * SECTION_BYTES)));
+                new StoredLoad(
+                    loadId, 100, buckets, map.id(), streamSectionBytes(loadId, buckets).sum())));
     Table table =
         Table.createEmpty(1, "t", Deletions.LAYOUT)
             .withLoads(loads, TableStatistics.createEmpty(Deletions.LAYOUT.getTypes()));
@@ -264,7 +408,14 @@ class MoveSpaceTest {
       replies.put(
           nodeId, new Inventory(loads, List.of(), CatalogHistory.EMPTY, getFreeBytes(nodeId)));
     }
-    return new ClusterInventory(loadsByNode, replies, Map.of());
+    loadsByNode.keySet().removeAll(downIds);
+    replies.keySet().removeAll(downIds);
+    Map<String, String> hostsByNode = new HashMap<>();
+    replies
+        .keySet()
+        .forEach(
+            id -> hostsByNode.put(id, placement.isMember(id) ? placement.getHost(id) : "host"));
+    return new ClusterInventory(loadsByNode, replies, Map.of(), hostsByNode);
   }
 
   private LoadInventory describeLoad(String nodeId, long loadId) {
@@ -279,7 +430,7 @@ class MoveSpaceTest {
         BucketSet.of(IntStream.empty()),
         false,
         false,
-        inventories.stream().mapToLong(FileInventory::liveBytes).sum(),
+        inventories.stream().mapToLong(FileInventory::getLiveBytes).sum(),
         inventories);
   }
 }
