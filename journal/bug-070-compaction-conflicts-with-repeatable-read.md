@@ -15,7 +15,7 @@ a second deletion load, which it commits (`RowChange.translateAddresses`, `Addre
 cannot tell a moved row from one that was deleted and inserted again. So a merge now stores each row's origin: the load
 that inserted or last updated it. Rows with the same origin, label and values can only become fewer. If their count is
 unchanged, nobody has changed one, and they are paired by rank. If it is not, the statement gets 40001. Values are
-compared as text, because equality would pair 0 with -0, or `1 day` with `24 hours`.
+compared by a digest of their bits, because equality would pair 0 with -0, or `1 day` with `24 hours`.
 
 **Limit.** Identical rows of one origin have no identity of their own. If two transactions each change some of them,
 which takes a condition such as `random() < 0.5`, and a merge intervenes, they conflict even if the subsets were

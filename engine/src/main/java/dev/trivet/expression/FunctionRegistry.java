@@ -33,6 +33,7 @@ public final class FunctionRegistry {
     PatternFunctions.register(registry);
     DateTimeFunctions.register(registry);
     FormattingFunctions.register(registry);
+    RowDigestFunction.register(registry);
     return registry;
   }
 

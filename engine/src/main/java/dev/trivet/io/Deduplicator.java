@@ -3,8 +3,6 @@ package dev.trivet.io;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.Bytes;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -50,7 +48,7 @@ public final class Deduplicator {
     @Override
     public void serialize(Object value, JsonGenerator output, SerializationContext context) {
       byte[] contents = Serialization.toBytes(value);
-      byte[] encoded = computeDigest(contents);
+      byte[] encoded = Digests.createSha256().digest(contents);
       Deduplicator sent = (Deduplicator) context.getAttribute(Deduplicator.class);
       if (sent == null || sent.addValue(new Bytes(encoded), true, contents.length)) {
         encoded = Arrays.copyOf(encoded, DIGEST_BYTES + contents.length);
@@ -127,13 +125,5 @@ public final class Deduplicator {
       usedBytes -= entries.pollFirstEntry().getValue().encodedBytes;
     }
     return true;
-  }
-
-  private static byte[] computeDigest(byte[] contents) {
-    try {
-      return MessageDigest.getInstance("SHA-256").digest(contents);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every JDK has SHA-256", e);
-    }
   }
 }

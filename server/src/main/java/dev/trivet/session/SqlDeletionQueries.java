@@ -4,9 +4,11 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.coordinator.transaction.DeletionQueries;
 import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.parser.SqlParser;
@@ -16,6 +18,10 @@ import java.util.Map;
 
 /** Answers a transaction's questions about deletion loads with distributed queries. */
 record SqlDeletionQueries(SessionState session) implements DeletionQueries {
+  /** The cost model does not count the buffers of the concurrent scans that inlining adds. */
+  private static final PlannerSettings TRANSLATION_SETTINGS =
+      PlannerSettings.DEFAULT.withValue("trivet.disabled_optimizations", "cte_inlining");
+
   @Override
   public Map<Long, Long> countRows(CatalogState state, Table deletions) {
     Map<Long, Long> rowCounts = new HashMap<>();
@@ -53,7 +59,13 @@ record SqlDeletionQueries(SessionState session) implements DeletionQueries {
     StatementContext context = createContext(state);
     BoundQuery words = context.createBinder().bindAddressTranslation(deletions, oldRows, newRows);
     RowChangeCommands.writeLoad(
-        session, target, load -> QueryCommands.runInternalQuery(context, words, load));
+        session,
+        target,
+        load ->
+            QueryCommands.runRequest(
+                context,
+                QueryCommands.createRequest(context, words, load, new QueryProgress())
+                    .withSettings(TRANSLATION_SETTINGS)));
   }
 
   private StatementContext createContext(CatalogState state) {

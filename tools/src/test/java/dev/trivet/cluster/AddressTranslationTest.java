@@ -160,6 +160,18 @@ class AddressTranslationTest {
   }
 
   @Test
+  void valuesOfAdjacentColumnsAreDistinguished() throws SQLException {
+    other.execute("CREATE TABLE t (id int, a text, b text)");
+    other.execute(
+        "INSERT INTO t VALUES (1, 'x', NULL), (1, NULL, 'x'), (1, 'x', ''), (1, '', 'x')");
+    client.execute(BEGIN_READ);
+    other.execute("DELETE FROM t WHERE a = 'x'");
+    mergeLoads();
+    client.execute("DELETE FROM t WHERE b = 'x'; COMMIT");
+    other.assertRows(SELECT_ROWS);
+  }
+
+  @Test
   void withdrawalDistinguishesLabelsOfEqualRows() throws SQLException {
     other.execute("CREATE TABLE t (id int)");
     for (String label : List.of("first", "second")) {

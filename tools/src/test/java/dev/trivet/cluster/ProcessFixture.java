@@ -11,19 +11,25 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 
-/** One coordinator and one worker of 512 MB with two lanes, as real processes. */
+/** One coordinator and, by default, one worker of 512 MB with two lanes, as real processes. */
 record ProcessFixture(LocalCluster cluster) implements AutoCloseable {
   static ProcessFixture start(Path directory, String workerOptions) throws Exception {
+    return start(directory, 1, 512_000_000, workerOptions);
+  }
+
+  static ProcessFixture start(
+      Path directory, int workerCount, long memoryBytes, String workerOptions) throws Exception {
     Path profile =
         Files.writeString(
             directory.resolve("profile.toml"),
             """
             coordinator_count = 1
             [[workers]]
-            count = 1
+            count = %d
             disk_count = 1
-            memory_bytes = 512_000_000
-            """);
+            memory_bytes = %d
+            """
+                .formatted(workerCount, memoryBytes));
     return new ProcessFixture(
         ProcessClusters.startCluster(
             directory.resolve("cluster"),

@@ -22,4 +22,8 @@ public record QueryRequest(
   public QueryRequest withSnapshot(CatalogSnapshot newSnapshot) {
     return new QueryRequest(query, newSnapshot, settings, options, progress, load);
   }
+
+  public QueryRequest withSettings(PlannerSettings newSettings) {
+    return new QueryRequest(query, snapshot, newSettings, options, progress, load);
+  }
 }

@@ -29,26 +29,31 @@ record AddressTranslationBinder(
       """
       SELECT *,
         row_number() OVER (
-          PARTITION BY origin_id, row_text ORDER BY section_key, word_index, row_bits)
+          PARTITION BY origin_id, row_digest ORDER BY section_key, word_index, row_bits)
           AS duplicate_rank,
-        count(*) OVER (PARTITION BY origin_id, row_text) AS duplicate_count
+        count(*) OVER (PARTITION BY origin_id, row_digest) AS duplicate_count
       FROM (%s) r
       WHERE EXISTS (
-        SELECT 1 FROM marked m WHERE m.origin_id = r.origin_id AND m.row_text = r.row_text
+        SELECT 1 FROM marked m WHERE m.origin_id = r.origin_id AND m.row_digest = r.row_digest
           AND m.filter_key IS NOT DISTINCT FROM r.filter_key)""";
 
-  /** Returns the rows of the translated deletion load. */
+  /**
+   * Returns the rows of the translated deletion load. Each scan of all columns buffers whole row
+   * groups. If the CTEs are materialized, those scans run one after another.
+   */
   Relation bindWords() {
     String sql =
         """
         WITH marked AS (
           SELECT r.* FROM (%s) r JOIN deletions d USING (section_key, load_id, word_index)
-          WHERE r.row_bits & d.row_bits <> 0)
+          WHERE r.row_bits & d.row_bits <> 0),
+        ranks AS (SELECT *, false AS is_new FROM (%s) r UNION ALL SELECT *, true FROM (%s) r)
         SELECT n.section_key, n.load_id, n.word_index, sum(n.row_bits)::bigint, count(*)
-        FROM (%s) o
+        FROM ranks o
         JOIN marked m USING (section_key, load_id, word_index, row_bits)
-        JOIN (%s) n ON n.origin_id = o.origin_id AND n.row_text = o.row_text
+        JOIN ranks n ON n.origin_id = o.origin_id AND n.row_digest = o.row_digest
           AND n.duplicate_rank = o.duplicate_rank AND n.duplicate_count = o.duplicate_count
+        WHERE n.is_new AND NOT o.is_new
         GROUP BY 1, 2, 3
         UNION ALL
         SELECT * FROM deletions WHERE load_id NOT IN (%s)"""
@@ -70,32 +75,24 @@ record AddressTranslationBinder(
         .bindQuery(SqlParser.parseQuery(sql), Scope.EMPTY.withCommonTables(scans));
   }
 
+  /** Reduces each row to columns of bounded size, which the joins and windows can buffer. */
   private String formatRowsQuery(String relationName) {
     TableLayout layout = oldRows.layout();
     List<DataType> types = layout.getTypes();
     return """
-        SELECT origin_id, %s AS filter_key, concat(label_id, ':'%s) AS row_text,
+        SELECT origin_id, %s AS filter_key, digest_row(label_id%s) AS row_digest,
           section_key, load_id, word_index, row_bits
         FROM %s"""
         .formatted(
-            layout.keyIndexes().isEmpty()
-                ? "label_id"
-                : getColumnName(layout.keyIndexes().getFirst()),
+            layout.keyIndexes().stream()
+                .filter(index -> !types.get(index).isString())
+                .map(AddressTranslationBinder::getColumnName)
+                .findFirst()
+                .orElse("label_id"),
             IntStream.range(0, types.size())
-                .mapToObj(index -> formatArguments(getColumnName(index), types.get(index)))
+                .mapToObj(index -> ", " + getColumnName(index))
                 .collect(Collectors.joining()),
             relationName);
-  }
-
-  /**
-   * Returns arguments of {@code concat} that encode a value unambiguously. Unlike equality, the
-   * text distinguishes 0 from -0, and 1.0 from 1.00. A NULL has no length prefix.
-   */
-  private static String formatArguments(String columnName, DataType type) {
-    String arguments = ", octet_length(%1$s::text), ':', %1$s::text".formatted(columnName);
-    return type.storesPadding()
-        ? ", octet_length(%s), ':'%s".formatted(columnName, arguments)
-        : arguments;
   }
 
   /** Names the table's columns by index, because a user's column may have a hidden one's name. */

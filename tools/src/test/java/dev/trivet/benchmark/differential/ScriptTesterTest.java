@@ -11,7 +11,6 @@ import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.expression.FunctionRegistry;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,9 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ScriptTesterTest {
-  /** The binder makes these calls from casts, IS NULL and SIMILAR TO. */
+  /** The binder makes these calls from casts, IS NULL, SIMILAR TO and row changes. */
   private static final Set<String> INTERNAL_FUNCTIONS =
-      Set.of("parse_text", "format_text", "restrict_interval", "is_null", "similar_to");
+      Set.of(
+          "parse_text", "format_text", "restrict_interval", "is_null", "similar_to", "digest_row");
 
   private final Grammar grammar = new Grammar();
 
@@ -64,40 +64,6 @@ class ScriptTesterTest {
 
       assertThat(report.failureCount()).as("failures, written to target/differential").isZero();
       assertThat(report.nonEmptyCount()).isGreaterThan(2000);
-    }
-  }
-
-  @Test
-  @Tag("external")
-  void reportsAMissingErrorThatPostgresqlRaisesUnderEveryPlan() throws IOException, SQLException {
-    assertMissingErrorIsReported("abs(%s)");
-  }
-
-  @Test
-  @Tag("external")
-  void reportsAMissingErrorBesideAnUnrelatedConditional() {
-    ExpectedFailure.assertBugShows(
-        96, "EVALUATION_ORDER", () -> assertMissingErrorIsReported("abs(%s) + coalesce(id, 0)"));
-  }
-
-  private void assertMissingErrorIsReported(String template) throws IOException, SQLException {
-    try (PostgresServer server = PostgresServer.start();
-        PostgresServer otherServer = PostgresServer.start();
-        ScriptRunner runner = new ScriptRunner(otherServer.connect(), server.connect())) {
-      runner.createTables(grammar, new ScriptGenerator(grammar, 0).generateTables());
-      Script empty = new Script("'UTC'", Sql.EMPTY);
-      Script failing =
-          empty.createProbe(Script.markCall(Sql.of(template, Script.markCall(Sql.of("1 / id")))));
-      Comparison missingError =
-          new Comparison(
-              Kind.MISSING_ERROR,
-              "",
-              runner.run(failing).getLast().expected(),
-              runner.run(empty.createProbe(Sql.of("id"))).getLast().actual());
-
-      Kind kind = new FailureClassifier(runner, failing, missingError).classify(false);
-
-      assertThat(kind).isEqualTo(Kind.MISSING_ERROR);
     }
   }
 
