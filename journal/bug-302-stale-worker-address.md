@@ -13,4 +13,5 @@ by when no other lists the old process. A version was rejected: it would need a 
 **Ruled out.** A stale `Placement.Node.host`: no connection uses it, and the leader updates it once all members without
 substitutes are up ([bug 99](bug-099-both-replicas-on-one-host.md)).
 
-**Test.** `AddressChangeTest`. It fails without the fix.
+**Test.** `AddressChangeTest`. It fails without the fix. Its worker retries a heartbeat, as a real one does: a
+failed dial of the previous process also ends the new one's session. That costs one reconnection, like any broken socket.
