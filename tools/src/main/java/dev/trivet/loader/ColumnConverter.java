@@ -1,5 +1,11 @@
 package dev.trivet.loader;
 
+import dev.trivet.columnar.DataType.Kind;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
+import java.time.ZoneId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.reader.ColumnReader;
@@ -47,7 +53,7 @@ final class ColumnConverter {
     julianCalendar = source.julianCalendar();
     this.column = column;
     decoder = new ParquetDecoder(source);
-    cast = decoder.getType().isString() ? createParser(column.type()) : createCast();
+    cast = decoder.getType().isString() ? createParser(column.type()) : createCast(source.timeZone());
   }
 
   /** Converts the reader's rows from {@code start}, which is row {@code firstRow} of the file. */
@@ -103,16 +109,20 @@ final class ColumnConverter {
         : new TextFormat(type, ZoneOffset.UTC).format(vector, row);
   }
 
-  private Function<Batch, Vector> createCast() {
+  private Function<Batch, Vector> createCast(@Nullable String timeZone) {
     DataType source = decoder.getType();
     CompiledExpression expression = compileCast(source, column.type());
     CompiledExpression inverse =
         needsRoundTrip(source, column.type()) ? compileCast(column.type(), source) : null;
+    ZoneId droppedZone = timeZone != null && dropsOffsets() ? ZoneId.of(timeZone, ZoneId.SHORT_IDS) : null;
     return batch -> {
       // A writer may store a value beyond the precision that it declares, or an infinite date.
       if (batch.getColumn(0) instanceof LongVector longs && source.isOrderedLong()) {
         checkRange(source, longs, batch.rowCount());
         checkCalendar(source, longs, batch.rowCount());
+        if (droppedZone != null) {
+          checkOffsets(droppedZone, longs, batch.rowCount());
+        }
       }
       Vector result = expression.evaluate(batch);
       if (inverse != null) {
@@ -141,6 +151,25 @@ final class ColumnConverter {
         : source.isFloatingPoint()
             || source.equals(DataType.NUMERIC)
             || target.equals(DataType.DATE);
+  }
+
+  /** Returns whether the cast keeps no offset from UTC, and must not lose one. */
+  private boolean dropsOffsets() {
+    return !parsers.options().allowRounding()
+        && Set.of(Kind.TIMESTAMP, Kind.TIMESTAMPTZ).contains(decoder.getType().kind())
+        && Set.of(Kind.DATE, Kind.TIMESTAMP).contains(column.type().kind());
+  }
+
+  private void checkOffsets(ZoneId zone, LongVector instants, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      Instant instant = Instant.EPOCH.plus(instants.values()[row], ChronoUnit.MICROS);
+      if (!instants.isNull(row) && !zone.getRules().getOffset(instant).equals(ZoneOffset.UTC)) {
+        throw new TrivetException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "type %s would lose the offset of the time zone %s; use timestamptz, or --allow-rounding to store the value in UTC"
+                .formatted(column.type(), zone));
+      }
+    }
   }
 
   private void checkEqual(Batch original, Vector restored) {

@@ -1,5 +1,6 @@
 package dev.trivet.loader;
 
+import org.apache.arrow.flatbuf.Timestamp;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Base64;
@@ -71,6 +72,19 @@ final class DataFrameMetadata {
             field ->
                 units.put(field.name(), UNITS.get(((Duration) field.type(new Duration())).unit())));
     return units;
+  }
+
+  /** Returns the time zone of each timestamp column that has one. Parquet stores only instants. */
+  static Map<String, String> findTimeZones(Map<String, String> metadata) {
+    Map<String, String> zones = new HashMap<>();
+    for (JsonNode column : readPandasField(metadata, "columns")) {
+      column.path("metadata").path("timezone").stringValueOpt()
+          .ifPresent(zone -> zones.put(column.path("field_name").asString(""), zone));
+    }
+    readArrowFields(metadata)
+        .filter(field -> field.typeType() == Type.Timestamp)
+        .forEach(field -> zones.put(field.name(), ((Timestamp) field.type(new Timestamp())).timezone()));
+    return zones;
   }
 
   private static boolean isPeriod(Field field) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param julianCalendar whether the writer counted old dates in the Julian calendar
  * @param durationUnit the unit of the integers, if they are Arrow durations
  * @param isPeriod whether the integers are pandas periods
+ * @param timeZone the zone in which the writer showed the instants
  */
 record ParquetColumn(
     ColumnSchema schema,
@@ -34,7 +35,7 @@ record ParquetColumn(
     boolean annotated,
     boolean julianCalendar,
     @Nullable TimeUnit durationUnit,
-    boolean isPeriod)
+    boolean isPeriod, @Nullable String timeZone)
     implements ParquetFile.Field {
   /** The Thrift field identifiers of FileMetaData.schema and of a SchemaElement's annotations. */
   private static final int SCHEMA_FIELD_ID = 2;
@@ -53,6 +54,7 @@ record ParquetColumn(
     Map<String, String> metadata = reader.getFileMetaData().keyValueMetadata();
     Map<String, TimeUnit> durationUnits = DataFrameMetadata.findDurationUnits(metadata);
     Set<String> periodColumns = DataFrameMetadata.findPeriodColumns(metadata);
+    Map<String, String> timeZones = DataFrameMetadata.findTimeZones(metadata);
     List<ParquetColumn> columns = new ArrayList<>();
     for (int index = 1; index < elements.size(); index++) {
       if (elements.get(index).isPrimitive()) {
@@ -69,7 +71,7 @@ record ParquetColumn(
                 annotatedElements.get(index),
                 usesJulianCalendar(metadata, schema.type()),
                 isInteger ? durationUnits.get(name) : null,
-                isInteger && periodColumns.contains(name)));
+                isInteger && periodColumns.contains(name), timeZones.get(name)));
       }
     }
     return columns;
