@@ -31,11 +31,11 @@ final class ColumnSums {
     boolean hasOtherNumber = false;
     for (int field = 0; field < Math.min(sums.length, record.getFieldCount()); field++) {
       double value = parseNumber(record.getData(), record.getStart(field), record.getEnd(field));
-      if (Double.isNaN(value)) {
+      if (!Double.isFinite(value)) {
         hasLabel = true;
         continue;
       }
-      if (Math.abs(value - sums[field]) <= RELATIVE_TOLERANCE * Math.abs(sums[field])) {
+      if (Math.abs(value - sums[field]) <= RELATIVE_TOLERANCE * Math.abs(value)) {
         hasSum |= termCounts[field] >= MIN_TERM_COUNT && Math.abs(value) >= MIN_SUM;
       } else {
         hasOtherNumber = true;

@@ -86,7 +86,7 @@ record ParquetFile(
       findNamedIndex(reader).ifPresent(fieldsWithIndex::add);
       for (int field : fieldIndexes) {
         sources.add(field == RecordConverter.ABSENT ? null : fieldsWithIndex.get(field));
-        if (sources.getLast() instanceof RangeIndex index && !loadedIndexes.add(index)) {
+        if (sources.getLast() instanceof RangeIndex index && index.getRowCount() > 0 && !loadedIndexes.add(index)) {
           throw createIndexError(index, "has the same range in another file, so it may be a copy");
         }
       }
@@ -115,10 +115,11 @@ record ParquetFile(
     return ParquetFileReader.open(new ParquetInput(path), context);
   }
 
-  /** Arrow copies one data frame's range to each file of a dataset, whatever rows that has. */
+  /** Returns an index that is not also a column. Arrow copies one data frame's range to each file of a dataset, whatever rows that has. */
   private Optional<RangeIndex> findNamedIndex(ParquetFileReader reader) {
     Optional<RangeIndex> index =
-        DataFrameMetadata.findNamedIndex(reader.getFileMetaData().keyValueMetadata());
+        DataFrameMetadata.findNamedIndex(reader.getFileMetaData().keyValueMetadata())
+ .filter(range -> reader.getFileSchema().getColumns().stream().noneMatch(column -> column.fieldPath().toString().equals(range.name())));
     if (index.isEmpty() || index.get().getRowCount() == reader.getFileMetaData().numRows()) {
       return index;
     }
@@ -140,7 +141,6 @@ record ParquetFile(
     List<String> names = new ArrayList<>(fields.stream().map(ParquetColumn::getName).toList());
     findNamedIndex(reader)
         .map(RangeIndex::name)
-        .filter(name -> !names.contains(name))
         .ifPresent(names::add);
     return names;
   }

@@ -73,6 +73,7 @@ class AmbiguousTextTest extends LoadTestBase {
           a text, b text    => --header-line=1  => a,b~a,b~Total,3            => Total|3~a|b
           a text, b int     => --threads=1      => a,b~Total,3~Esso,2         => Esso|2~Total|3
           a text, b int     => --threads=1      => a,b~x,100~y,200~z,300      => x|100~y|200~z|300
+          a text, b text    => --threads=1      => a,b~12e4567,w~12,x~76,y~55,z => 12|x~12e4567|w~55|z~76|y
           a int, b int, c text => --threads=1   => a,b,c~1,7,w~2,8,x~3,9,y~4,24,z => 1|7|w~2|8|x~3|9|y~4|24|z
           a int, " b" text  => --keep-blank-rows => a, b~1, x                 => 1| x
           a text            => --keep-blank-rows => a~red~a;a                 => a;a~red

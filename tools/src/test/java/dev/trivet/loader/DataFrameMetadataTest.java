@@ -20,6 +20,9 @@ class DataFrameMetadataTest extends LoadTestBase {
   private static final String PERIOD_SCHEMA =
       "/////9AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAYAAAAAAASABgACAAGAAcADAAAABAAFAASAAAAAAABAhQAAABwAAAACAAAABQAAAAAAAAABQAAAHZhbHVlAAAAAQAAAAwAAAAIAAwABAAIAAgAAAAcAAAABAAAAA0AAABwYW5kYXMucGVyaW9kAAAAFAAAAEFSUk9XOmV4dGVuc2lvbjpuYW1lAAAAAAgADAAIAAcACAAAAAAAAAFAAAAA";
 
+  /** The same for a timestamp[us] in Europe/London. */
+  private static final String LONDON_SCHEMA = "/////5AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAEKEAAAACAAAAAEAAAAAAAAAAUAAAB2YWx1ZQAAAAgADAAGAAgACAAAAAAAAgAEAAAADQAAAEV1cm9wZS9Mb25kb24AAAA=";
+
   @Test
   void loadsANamedRangeIndexAsAColumn() throws SQLException {
     Path file = writeIndexedFile("\"Order ID\"", -29_899);
@@ -65,6 +68,36 @@ class DataFrameMetadataTest extends LoadTestBase {
     Path file = writeIndexedFile("\"id\"", -29_899);
     Path copy = Files.copy(file, directory.resolve("copy.parquet"));
     assertThat(failLoad("--create", "copied_index", file, copy)).contains("same range");
+  }
+
+  @Test
+  void ignoresARangeThatSuppliesNoValue() throws IOException, SQLException {
+    String metadata = """
+        {"index_columns": [{"kind": "range", "name": "id", "start": 0, "stop": 0, "step": 1}]}
+        """;
+    Path stored = writeAnnotatedFile("stored", "SELECT 7 AS id, 8 AS value", "pandas", metadata);
+    Path empty = writeAnnotatedFile("empty", "SELECT 1 AS value LIMIT 0", "pandas", metadata);
+    Path copy = Files.copy(empty, directory.resolve("empty_copy.parquet"));
+    loadFiles("--create", "unused_ranges", stored, empty, copy);
+    client.assertRows("TABLE unused_ranges", "7|8");
+  }
+
+  @Test
+  void refusesToDropTheOffsetOfATimeZone() throws SQLException {
+    String query = "SELECT timestamptz '2024-%s-01 00:00Z' AS value";
+    Path winter = writeAnnotatedFile("winter", query.formatted("01"), "ARROW:schema", LONDON_SCHEMA);
+    Path summer = writeAnnotatedFile("summer", query.formatted("07"), "ARROW:schema", LONDON_SCHEMA);
+    Path fixedOffset = writeAnnotatedFile("fixed", query.formatted("01"), "pandas", """
+        {"columns": [{"field_name": "value", "metadata": {"timezone": "-05:00"}}]}
+        """);
+    client.execute("CREATE TABLE local_times (value timestamp); CREATE TABLE local_days (value date)");
+    assertThat(failLoad("local_times", summer)).contains("offset of the time zone Europe/London");
+    assertThat(failLoad("local_days", fixedOffset)).contains("offset of the time zone -05:00");
+    loadFiles("local_times", winter);
+    loadFiles("--allow-rounding", "local_times", summer);
+    client.assertRows("TABLE local_times ORDER BY 1", "2024-01-01 00:00:00", "2024-07-01 00:00:00");
+    loadFiles("--create", "zoned_times", summer);
+    client.assertRows("SELECT count(*) FROM zoned_times WHERE value = '2024-07-01 00:00Z'", "1");
   }
 
   @Test
