@@ -98,6 +98,8 @@ public final class Session implements AutoCloseable {
     if (statements.isEmpty()) {
       commitImplicitTransaction();
       state.client().sendEmptyQueryResponse();
+    } else if (statements.size() == 1) {
+      new SessionCommands(state).warnOutsideBlock(statements.getFirst().statement());
     }
     long retainedBytes =
         statements.stream().mapToLong(ParsedStatement::estimateRetainedBytes).sum();
@@ -165,6 +167,7 @@ public final class Session implements AutoCloseable {
       return;
     }
     executor.checkTransactionStatus(statement.statement());
+    new SessionCommands(state).warnOutsideBlock(statement.statement());
     runExecution(
         statement.text(), record -> advancePortal(executor.beginPortalRun(name), rowLimit, record));
   }

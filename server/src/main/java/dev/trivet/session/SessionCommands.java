@@ -54,6 +54,19 @@ record SessionCommands(SessionState session) {
     };
   }
 
+  /** Warns of a statement whose effect ends with its implicit transaction. */
+  void warnOutsideBlock(Statement statement) {
+    String command =
+        switch (statement) {
+          case Statement.SetSetting set when set.local() -> "SET LOCAL";
+          case Statement.SetTransaction set when !set.sessionDefault() -> "SET TRANSACTION";
+          default -> null;
+        };
+    if (command != null && session.transaction().getStatus() == TransactionStatus.IDLE) {
+      session.client().sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+  }
+
   private static Result runCommand(String tag, Runnable command) {
     command.run();
     return Result.ofTag(tag);

@@ -1,5 +1,8 @@
 package dev.trivet.session;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
@@ -192,6 +195,24 @@ class SessionTest extends SqlClientTestBase {
         "SELECT current_setting(name) FROM pg_settings WHERE name = 'statement_timeout'", "1min");
     client.assertError("SELECT set_config('statement_timeout', 'soon', false)", "22023");
     client.assertError("SELECT CASE WHEN false THEN set_config('jit', 'on', false) END", "0A000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "simple, SET LOCAL trivet.load_label = 'unused', true",
+    "extended, SET LOCAL trivet.load_label = 'unused', true",
+    "extended, SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, true",
+    "simple, SET SESSION CHARACTERISTICS AS TRANSACTION READ ONLY, false",
+    "simple, SET LOCAL statement_timeout = 0; SELECT 1, false",
+    "extended, BEGIN; SET LOCAL statement_timeout = 0, false"
+  })
+  void warnsOfLocalSettingOutsideABlock(String mode, String sql, boolean isExpected) throws SQLException {
+    try (SqlClient other = connectWith("&preferQueryMode=" + mode);
+        Statement statement = other.connection().createStatement()) {
+      statement.execute(sql);
+      assertThat(Optional.ofNullable(statement.getWarnings()).map(SQLException::getSQLState))
+          .isEqualTo(isExpected ? Optional.of("25P01") : Optional.empty());
+    }
   }
 
   @Test
