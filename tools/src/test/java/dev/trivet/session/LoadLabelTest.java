@@ -1,5 +1,11 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.coordinator.transaction.Transaction;
+import java.util.Arrays;
+import java.lang.management.ManagementFactory;
+import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.pgwire.SqlClient;
@@ -27,6 +33,25 @@ class LoadLabelTest extends SqlClientTestBase {
   @BeforeEach
   void createTable() throws SQLException {
     executeSql(client, "CREATE TABLE @ (id int, period interval, amount numeric, rate float8)");
+  }
+
+  @Test
+  void skippedLoadCostsNoMoreAfterManyOthers() throws SQLException {
+    executeSql(client, BEGIN + "INSERT INTO @ (id) VALUES (1); COMMIT");
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    try (Transaction transaction = cluster.getCoordinator("coordinator-0").getTransactions().begin(false);
+        CatalogSnapshot snapshot = transaction.openSnapshot()) {
+      Table target = snapshot.findTable(table).orElseThrow();
+      long[] allocatedBytes = new long[1000];
+      for (int index = 0; index < allocatedBytes.length; index++) {
+        long previousBytes = threads.getCurrentThreadAllocatedBytes();
+        assertThat(transaction.skipLoadIfCommitted(table, target, snapshot)).isTrue();
+        allocatedBytes[index] = threads.getCurrentThreadAllocatedBytes() - previousBytes;
+      }
+      // Any work for each earlier load allocates at least a reference to it.
+      assertThat(Arrays.stream(allocatedBytes, 990, 1000).min().orElseThrow())
+          .isLessThan(allocatedBytes[10] + 1000);
+    }
   }
 
   @ParameterizedTest

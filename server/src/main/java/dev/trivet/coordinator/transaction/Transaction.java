@@ -205,7 +205,10 @@ public final class Transaction implements AutoCloseable {
       return false;
     }
     new Precondition.LabelOfTable(label, table.id(), table.name()).checkState(snapshot.getState());
-    stageChange(new Change.SkipLoad(label));
+    Change skip = new Change.SkipLoad(label);
+    if (!definitionChanges.contains(skip)) {
+      stageChange(skip);
+    }
     labeledLoads.addTable(label, table);
     return true;
   }
