@@ -63,7 +63,11 @@ record SessionCommands(SessionState session) {
           default -> null;
         };
     if (command != null && session.transaction().getStatus() == TransactionStatus.IDLE) {
-      session.client().sendWarning(SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+      session
+          .client()
+          .sendWarning(
+              SqlState.NO_ACTIVE_SQL_TRANSACTION,
+              command + " can only be used in transaction blocks");
     }
   }
 

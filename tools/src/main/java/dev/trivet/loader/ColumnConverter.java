@@ -1,11 +1,5 @@
 package dev.trivet.loader;
 
-import dev.trivet.columnar.DataType.Kind;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import java.time.ZoneId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hardwood.reader.ColumnReader;
@@ -13,6 +7,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.SqlState;
@@ -28,12 +23,17 @@ import dev.trivet.expression.TextFormat;
 import dev.trivet.expression.TypeRanges;
 import dev.trivet.plan.Column;
 import dev.trivet.storage.TableLayout.ColumnLayout;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Converts one Parquet column to a table's column. A string is parsed as a CSV field is. */
 final class ColumnConverter {
@@ -53,7 +53,8 @@ final class ColumnConverter {
     julianCalendar = source.julianCalendar();
     this.column = column;
     decoder = new ParquetDecoder(source);
-    cast = decoder.getType().isString() ? createParser(column.type()) : createCast(source.timeZone());
+    cast =
+        decoder.getType().isString() ? createParser(column.type()) : createCast(source.timeZone());
   }
 
   /** Converts the reader's rows from {@code start}, which is row {@code firstRow} of the file. */
@@ -114,7 +115,8 @@ final class ColumnConverter {
     CompiledExpression expression = compileCast(source, column.type());
     CompiledExpression inverse =
         needsRoundTrip(source, column.type()) ? compileCast(column.type(), source) : null;
-    ZoneId droppedZone = timeZone != null && dropsOffsets() ? ZoneId.of(timeZone, ZoneId.SHORT_IDS) : null;
+    ZoneId droppedZone =
+        timeZone != null && dropsOffsets() ? ZoneId.of(timeZone, ZoneId.SHORT_IDS) : null;
     return batch -> {
       // A writer may store a value beyond the precision that it declares, or an infinite date.
       if (batch.getColumn(0) instanceof LongVector longs && source.isOrderedLong()) {

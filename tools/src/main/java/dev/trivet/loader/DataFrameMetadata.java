@@ -1,6 +1,5 @@
 package dev.trivet.loader;
 
-import org.apache.arrow.flatbuf.Timestamp;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Base64;
@@ -17,6 +16,7 @@ import org.apache.arrow.flatbuf.Duration;
 import org.apache.arrow.flatbuf.Field;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
+import org.apache.arrow.flatbuf.Timestamp;
 import org.apache.arrow.flatbuf.Type;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
@@ -78,12 +78,16 @@ final class DataFrameMetadata {
   static Map<String, String> findTimeZones(Map<String, String> metadata) {
     Map<String, String> zones = new HashMap<>();
     for (JsonNode column : readPandasField(metadata, "columns")) {
-      column.path("metadata").path("timezone").stringValueOpt()
+      column
+          .path("metadata")
+          .path("timezone")
+          .stringValueOpt()
           .ifPresent(zone -> zones.put(column.path("field_name").asString(""), zone));
     }
     readArrowFields(metadata)
         .filter(field -> field.typeType() == Type.Timestamp)
-        .forEach(field -> zones.put(field.name(), ((Timestamp) field.type(new Timestamp())).timezone()));
+        .forEach(
+            field -> zones.put(field.name(), ((Timestamp) field.type(new Timestamp())).timezone()));
     return zones;
   }
 

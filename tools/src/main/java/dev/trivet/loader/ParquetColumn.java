@@ -35,7 +35,8 @@ record ParquetColumn(
     boolean annotated,
     boolean julianCalendar,
     @Nullable TimeUnit durationUnit,
-    boolean isPeriod, @Nullable String timeZone)
+    boolean isPeriod,
+    @Nullable String timeZone)
     implements ParquetFile.Field {
   /** The Thrift field identifiers of FileMetaData.schema and of a SchemaElement's annotations. */
   private static final int SCHEMA_FIELD_ID = 2;
@@ -71,7 +72,8 @@ record ParquetColumn(
                 annotatedElements.get(index),
                 usesJulianCalendar(metadata, schema.type()),
                 isInteger ? durationUnits.get(name) : null,
-                isInteger && periodColumns.contains(name), timeZones.get(name)));
+                isInteger && periodColumns.contains(name),
+                timeZones.get(name)));
       }
     }
     return columns;

@@ -86,7 +86,9 @@ record ParquetFile(
       findNamedIndex(reader).ifPresent(fieldsWithIndex::add);
       for (int field : fieldIndexes) {
         sources.add(field == RecordConverter.ABSENT ? null : fieldsWithIndex.get(field));
-        if (sources.getLast() instanceof RangeIndex index && index.getRowCount() > 0 && !loadedIndexes.add(index)) {
+        if (sources.getLast() instanceof RangeIndex index
+            && index.getRowCount() > 0
+            && !loadedIndexes.add(index)) {
           throw createIndexError(index, "has the same range in another file, so it may be a copy");
         }
       }
@@ -115,11 +117,17 @@ record ParquetFile(
     return ParquetFileReader.open(new ParquetInput(path), context);
   }
 
-  /** Returns an index that is not also a column. Arrow copies one data frame's range to each file of a dataset, whatever rows that has. */
+  /**
+   * Returns an index that is not also a column. Arrow copies one data frame's range to each file of
+   * a dataset, whatever rows that has.
+   */
   private Optional<RangeIndex> findNamedIndex(ParquetFileReader reader) {
     Optional<RangeIndex> index =
         DataFrameMetadata.findNamedIndex(reader.getFileMetaData().keyValueMetadata())
- .filter(range -> reader.getFileSchema().getColumns().stream().noneMatch(column -> column.fieldPath().toString().equals(range.name())));
+            .filter(
+                range ->
+                    reader.getFileSchema().getColumns().stream()
+                        .noneMatch(column -> column.fieldPath().toString().equals(range.name())));
     if (index.isEmpty() || index.get().getRowCount() == reader.getFileMetaData().numRows()) {
       return index;
     }
@@ -139,9 +147,7 @@ record ParquetFile(
   /** Returns the names of {@code fields}, and then that of an index that is not among them. */
   private List<String> listFieldNames(List<ParquetColumn> fields, ParquetFileReader reader) {
     List<String> names = new ArrayList<>(fields.stream().map(ParquetColumn::getName).toList());
-    findNamedIndex(reader)
-        .map(RangeIndex::name)
-        .ifPresent(names::add);
+    findNamedIndex(reader).map(RangeIndex::name).ifPresent(names::add);
     return names;
   }
 

@@ -21,7 +21,8 @@ class DataFrameMetadataTest extends LoadTestBase {
       "/////9AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAYAAAAAAASABgACAAGAAcADAAAABAAFAASAAAAAAABAhQAAABwAAAACAAAABQAAAAAAAAABQAAAHZhbHVlAAAAAQAAAAwAAAAIAAwABAAIAAgAAAAcAAAABAAAAA0AAABwYW5kYXMucGVyaW9kAAAAFAAAAEFSUk9XOmV4dGVuc2lvbjpuYW1lAAAAAAgADAAIAAcACAAAAAAAAAFAAAAA";
 
   /** The same for a timestamp[us] in Europe/London. */
-  private static final String LONDON_SCHEMA = "/////5AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAEKEAAAACAAAAAEAAAAAAAAAAUAAAB2YWx1ZQAAAAgADAAGAAgACAAAAAAAAgAEAAAADQAAAEV1cm9wZS9Mb25kb24AAAA=";
+  private static final String LONDON_SCHEMA =
+      "/////5AAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAEAAAAUAAAAEAAUAAgABgAHAAwAAAAQABAAAAAAAAEKEAAAACAAAAAEAAAAAAAAAAUAAAB2YWx1ZQAAAAgADAAGAAgACAAAAAAAAgAEAAAADQAAAEV1cm9wZS9Mb25kb24AAAA=";
 
   @Test
   void loadsANamedRangeIndexAsAColumn() throws SQLException {
@@ -72,7 +73,8 @@ class DataFrameMetadataTest extends LoadTestBase {
 
   @Test
   void ignoresARangeThatSuppliesNoValue() throws IOException, SQLException {
-    String metadata = """
+    String metadata =
+        """
         {"index_columns": [{"kind": "range", "name": "id", "start": 0, "stop": 0, "step": 1}]}
         """;
     Path stored = writeAnnotatedFile("stored", "SELECT 7 AS id, 8 AS value", "pandas", metadata);
@@ -85,12 +87,20 @@ class DataFrameMetadataTest extends LoadTestBase {
   @Test
   void refusesToDropTheOffsetOfATimeZone() throws SQLException {
     String query = "SELECT timestamptz '2024-%s-01 00:00Z' AS value";
-    Path winter = writeAnnotatedFile("winter", query.formatted("01"), "ARROW:schema", LONDON_SCHEMA);
-    Path summer = writeAnnotatedFile("summer", query.formatted("07"), "ARROW:schema", LONDON_SCHEMA);
-    Path fixedOffset = writeAnnotatedFile("fixed", query.formatted("01"), "pandas", """
+    Path winter =
+        writeAnnotatedFile("winter", query.formatted("01"), "ARROW:schema", LONDON_SCHEMA);
+    Path summer =
+        writeAnnotatedFile("summer", query.formatted("07"), "ARROW:schema", LONDON_SCHEMA);
+    Path fixedOffset =
+        writeAnnotatedFile(
+            "fixed",
+            query.formatted("01"),
+            "pandas",
+            """
         {"columns": [{"field_name": "value", "metadata": {"timezone": "-05:00"}}]}
         """);
-    client.execute("CREATE TABLE local_times (value timestamp); CREATE TABLE local_days (value date)");
+    client.execute(
+        "CREATE TABLE local_times (value timestamp); CREATE TABLE local_days (value date)");
     assertThat(failLoad("local_times", summer)).contains("offset of the time zone Europe/London");
     assertThat(failLoad("local_days", fixedOffset)).contains("offset of the time zone -05:00");
     loadFiles("local_times", winter);

@@ -1,19 +1,19 @@
 package dev.trivet.session;
 
-import dev.trivet.catalog.Table;
-import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.coordinator.transaction.Transaction;
-import java.util.Arrays;
-import java.lang.management.ManagementFactory;
-import com.sun.management.ThreadMXBean;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
+import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.io.IOException;
 import java.io.StringReader;
+import java.lang.management.ManagementFactory;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,7 +39,8 @@ class LoadLabelTest extends SqlClientTestBase {
   void skippedLoadCostsNoMoreAfterManyOthers() throws SQLException {
     executeSql(client, BEGIN + "INSERT INTO @ (id) VALUES (1); COMMIT");
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    try (Transaction transaction = cluster.getCoordinator("coordinator-0").getTransactions().begin(false);
+    try (Transaction transaction =
+            cluster.getCoordinator("coordinator-0").getTransactions().begin(false);
         CatalogSnapshot snapshot = transaction.openSnapshot()) {
       Table target = snapshot.findTable(table).orElseThrow();
       long[] allocatedBytes = new long[1000];

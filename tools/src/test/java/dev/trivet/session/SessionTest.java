@@ -1,8 +1,5 @@
 package dev.trivet.session;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
@@ -12,9 +9,12 @@ import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 
 class SessionTest extends SqlClientTestBase {
@@ -206,7 +206,8 @@ class SessionTest extends SqlClientTestBase {
     "simple, SET LOCAL statement_timeout = 0; SELECT 1, false",
     "extended, BEGIN; SET LOCAL statement_timeout = 0, false"
   })
-  void warnsOfLocalSettingOutsideABlock(String mode, String sql, boolean isExpected) throws SQLException {
+  void warnsOfLocalSettingOutsideABlock(String mode, String sql, boolean isExpected)
+      throws SQLException {
     try (SqlClient other = connectWith("&preferQueryMode=" + mode);
         Statement statement = other.connection().createStatement()) {
       statement.execute(sql);
