@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.trivet.columnar.SqlState;
@@ -81,11 +82,16 @@ final class ClusterStarter {
    * are ready.
    */
   static void awaitReady(LocalCluster cluster, Duration catchUpTimeout) {
+    awaitReady(cluster, catchUpTimeout, _ -> true);
+  }
+
+  /** Waits only for SQL, and for the nodes whose id {@code isAwaited}. */
+  static void awaitReady(LocalCluster cluster, Duration catchUpTimeout, Predicate<String> isAwaited) {
     Clock clock = Clock.getSystemClock();
     long startNanos = clock.getNanoTime();
     long lastNotUpNanos = startNanos;
     while (true) {
-      StatusReport status = cluster.getStatus();
+      StatusReport status = cluster.getStatus().selectNodes(isAwaited);
       long readyCount = status.countNodes(NodeState.READY);
       if (readyCount + status.countNodes(NodeState.CATCHING_UP) < status.nodes().size()) {
         lastNotUpNanos = clock.getNanoTime();

@@ -18,9 +18,9 @@ public final class LocalResizer {
     try (var _ = directory.acquireLock()) {
       try (LocalCluster before = new LocalCluster(directory)) {
         before.checkOwnProcesses();
-        before.awaitReady();
         // An outdated password file must fail the command before it changes the profile.
         List<String> _ = new ResizeClient(before.getUrl()).runStatement("SELECT 1", List.of());
+        ClusterStarter.awaitReady(before, ClusterStarter.START_TIMEOUT, _ -> false);
       }
       ClusterSettings settings = directory.readSettings();
       directory.writeSettings(settings.withProfile(settings.profile().withAddedWorkers(count)));
@@ -29,7 +29,7 @@ public final class LocalResizer {
         List<String> nodeIds =
             workers.stream().skip(workers.size() - count).map(ClusterNode::getNodeId).toList();
         nodeIds.forEach(cluster::startNode);
-        cluster.awaitReady();
+        ClusterStarter.awaitReady(cluster, ClusterStarter.START_TIMEOUT, nodeIds::contains);
         ResizeClient client = new ResizeClient(cluster.getUrl());
         client.addWorkers(nodeIds);
         client.awaitBalance();

@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import java.util.function.Predicate;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.trivet.node.NodeConfig;
@@ -79,5 +80,9 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
         node.getDataDirectories().stream().map(Path::toString).toList(),
         node.isCoordinator() ? node.sqlPort() : null,
         node.isCoordinator() ? view != null && view.leader() : null);
+  }
+
+  StatusReport selectNodes(Predicate<String> isSelected) {
+    return new StatusReport(url, nodes.stream().filter(node -> isSelected.test(node.nodeId())).toList());
   }
 }

@@ -1,5 +1,6 @@
 package dev.trivet.cli;
 
+import dev.trivet.cluster.ResizeClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +160,9 @@ class ClusterCommandTest {
   @Tag("external")
   @Order(Integer.MAX_VALUE) // It changes the profile that the other tests expect.
   void aNewWorkerTakesDataAndRetiresAgain() throws SQLException {
+    cluster.getNode("worker-2").kill();
+    // Its retirement saves the wait for a substitute. It remains a stopped node of the profile.
+    new ResizeClient(cluster.getUrl()).retireWorkers(List.of("worker-2"));
     runSuccessfully("add-workers", "1");
     assertThat(readStatus().findValuesAsString("node_id")).contains("worker-3");
     assertThat(countRows()).isEqualTo(ROW_COUNT);
