@@ -1,5 +1,6 @@
 package dev.trivet.io;
 
+import java.util.function.BiPredicate;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import io.netty.bootstrap.Bootstrap;
@@ -41,6 +42,7 @@ final class Network implements AutoCloseable {
       new CopyOnWriteArrayList<>();
   private final AddressRefresher addressRefresher = new AddressRefresher(addresses);
   private final DuplicateNodeGuard duplicates = new DuplicateNodeGuard();
+  private volatile BiPredicate<String, Long> dialerCheck = (_, _) -> true;
   private final FaultyWire wire;
   private final WakeupModerator moderator;
   private final DeliveryProber prober;
@@ -148,8 +150,15 @@ final class Network implements AutoCloseable {
     return created;
   }
 
-  /** Returns false if {@code incarnation} is a second process of a node that is connected. */
+  void setDialerCheck(BiPredicate<String, Long> check) {
+    dialerCheck = check;
+  }
+
+  /** Returns false if {@code incarnation} is refused, or a second process of a connected node. */
   boolean admitNode(String nodeId, long incarnation) {
+    if (!dialerCheck.test(nodeId, incarnation)) {
+      return false;
+    }
     Peer peer = peers.get(nodeId);
     return peer == null
         || !peer.isConnected()

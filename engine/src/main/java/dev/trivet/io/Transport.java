@@ -1,5 +1,6 @@
 package dev.trivet.io;
 
+import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.SqlState;
@@ -93,6 +94,11 @@ public final class Transport implements AutoCloseable {
   /** Returns false for a client, such as a loader, which only dials. */
   public boolean hasAddress(String nodeId) {
     return network.getAddresses().containsKey(nodeId);
+  }
+
+  /** Sets which node ids and incarnations may connect. {@code check} runs on an event loop. */
+  public void setDialerCheck(BiPredicate<String, Long> check) {
+    network.setDialerCheck(check);
   }
 
   /** Returns the incarnation of a connected node, or 0. */

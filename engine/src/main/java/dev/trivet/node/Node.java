@@ -51,6 +51,7 @@ public final class Node implements AutoCloseable {
     try {
       disks = openDisks();
       transport = addService(openTransport());
+      addService(new CoordinatorFence(config, disks, transport));
       new IoControl(transport, disks, config.faultInjection())
           .setThrottled(config.throttles().enabled());
       transport.register(NodeFootprint.MeasureFootprint.class, _ -> NodeFootprint.measure(disks));

@@ -38,7 +38,7 @@ public final class RecordFiles {
   }
 
   /** Like {@link #writeCopies}, but returns whether any disk has stored the file. */
-  static boolean tryWriteCopies(List<Disk> disks, String name, Record value) {
+  public static boolean tryWriteCopies(List<Disk> disks, String name, Record value) {
     return Futures.awaitAll(
             disks.stream()
                 .map(disk -> Futures.supplyAsync(() -> tryWriteRecord(disk, name, value)))

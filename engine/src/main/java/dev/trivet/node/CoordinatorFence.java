@@ -1,0 +1,142 @@
+package dev.trivet.node;
+
+import dev.trivet.io.Disk;
+import java.util.List;
+import dev.trivet.io.Transport;
+import dev.trivet.storage.RecordFiles;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses connections from coordinator processes that have been replaced. One that only hung would
+ * otherwise vote without the entries that its successor has acknowledged under the same node id.
+ *
+ * <p>A process is replaced if a newer one is connected, and it has itself not been connected for
+ * the failure timeout or since this node's start. So an accidental duplicate does not replace a
+ * running original. Only processes that were seen are refused, so a clock that is set back does not
+ * lock out a restarted one.
+ */
+final class CoordinatorFence implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorFence.class);
+  private static final String FILE_NAME = "coordinator-processes";
+  private static final int MAX_PROCESS_COUNT = 256;
+  private static final int WRITE_RETRY_TICK_COUNT = 60;
+
+  record ProcessId(String nodeId, long incarnation) {}
+
+  record Processes(Set<ProcessId> current, Set<ProcessId> replaced) {}
+
+  private final List<Disk> disks;
+  private final Transport transport;
+  private final List<String> coordinatorIds;
+  private final long timeoutTicks;
+  private final PeriodicTask checks;
+
+  /** For each process that is not replaced, the tick from which it can be. */
+  private final Map<ProcessId, Long> expiryTicks = new HashMap<>();
+
+  private final Set<ProcessId> replaced = new HashSet<>();
+  private final Set<ProcessId> reported = new HashSet<>();
+  private long tick;
+
+  // Used only by the thread of checks.
+  private Processes saved;
+  private int writeDelayTickCount;
+
+  CoordinatorFence(NodeConfig config, List<Disk> disks, Transport transport) {
+    this.disks = disks;
+    this.transport = transport;
+    coordinatorIds = config.getCoordinatorIds();
+    NodeConfig.Timing timing = config.timing();
+    timeoutTicks = timing.failureTimeout().dividedBy(timing.heartbeatInterval());
+    disks.stream()
+        .flatMap(disk -> RecordFiles.readRecord(disk, FILE_NAME, Processes.class).stream())
+        .forEach(
+            stored -> {
+              stored.current.forEach(process -> expiryTicks.put(process, 0L));
+              replaced.addAll(stored.replaced);
+            });
+    saved = getProcesses();
+    checks = new PeriodicTask("coordinator-fence", timing.heartbeatInterval(), this::saveProcesses);
+    installCheck();
+    checks.start();
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+  }
+
+  /** The transport already listens. */
+  private synchronized void installCheck() {
+    transport.setDialerCheck(this::admitsProcess);
+    replaced.stream()
+        .filter(process -> transport.getPeerIncarnation(process.nodeId) == process.incarnation)
+        .forEach(process -> transport.disconnect(process.nodeId, "it has been replaced"));
+  }
+
+  private synchronized boolean admitsProcess(String nodeId, long incarnation) {
+    updateProcesses();
+    ProcessId process = new ProcessId(nodeId, incarnation);
+    if (replaced.contains(process) && reported.add(process)) {
+      LOG.error("a replaced process of coordinator {} still runs; it is refused, so stop it", nodeId);
+    }
+    return !replaced.contains(process);
+  }
+
+  private void saveProcesses() {
+    Processes processes = advanceTick();
+    if (writeDelayTickCount > 0) {
+      writeDelayTickCount--;
+    } else if (processes.equals(saved)
+        || RecordFiles.tryWriteCopies(disks, FILE_NAME, processes)) {
+      saved = processes;
+    } else {
+      writeDelayTickCount = WRITE_RETRY_TICK_COUNT;
+    }
+  }
+
+  private synchronized Processes advanceTick() {
+    tick++;
+    updateProcesses();
+    return getProcesses();
+  }
+
+  private synchronized Processes getProcesses() {
+    return new Processes(Set.copyOf(expiryTicks.keySet()), Set.copyOf(replaced));
+  }
+
+  private void updateProcesses() {
+    for (String nodeId : coordinatorIds) {
+      long incarnation = transport.getPeerIncarnation(nodeId);
+      if (incarnation != 0) {
+        recordConnected(new ProcessId(nodeId, incarnation));
+      }
+    }
+    replaced.stream()
+        .sorted(Comparator.comparingLong(ProcessId::incarnation).reversed())
+        .skip(MAX_PROCESS_COUNT)
+        .toList()
+        .forEach(replaced::remove);
+  }
+
+  private void recordConnected(ProcessId connected) {
+    // A replaced process is connected only if this node has found it at the configured address.
+    replaced.remove(connected);
+    expiryTicks.put(connected, tick + timeoutTicks);
+    expiryTicks.forEach(
+        (process, expiryTick) -> {
+          if (process.nodeId.equals(connected.nodeId)
+              && process.incarnation < connected.incarnation
+              && expiryTick <= tick) {
+            replaced.add(process);
+          }
+        });
+    expiryTicks.keySet().removeAll(replaced);
+  }
+}
