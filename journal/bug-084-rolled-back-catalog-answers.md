@@ -30,9 +30,14 @@ counts, sizes, column ranges) and with the checksums of their replicas. Files th
 kept, and hidden from collection. A majority vote between replicas was rejected, because two directories can be foreign.
 The first start after the upgrade takes up to 5 s longer, and waits while absent workers hold a part of every load.
 
+Sections that no running replica confirms are also read, up to 65,536 rows of each of the 256 smallest loads. The
+catalog's HyperLogLog sketch of a column has seen every value, so a value that changes it is foreign
+(`LegacyDirectoryTest.sketchesRevealOtherValuesOfEqualSizeAndRange`). On real processes this refused a lone worker with
+`east` for `west`, and admitted a lone own worker with 13 column types, a Parquet load and a table of 500,000 rows.
+
 | What remains | Why |
 |---|---|
-| Foreign files with equal ids, buckets, row counts and sizes, and values within the catalog's ranges, are admitted if no true replica runs | The catalog has no checksum of a load. Its sample of rows could reveal some of them; that was not tried. |
+| Foreign files with equal ids, buckets, row counts and sizes, whose values change no sketch, are admitted if no true replica runs | The catalog has no checksum of a load. Two loads that pair the same values otherwise, outside its sample, give the same catalog. Waiting for the replica would make one dead worker stop the cluster. |
 | A late retry of a label with several tables gives 42710 | Its snapshot has only the label's first table, and the last 1,000 loads, which are consulted. A stored load that began before the label's commit may be another session's, and the rewrite of format 1 removes its id. Accepting the table would silently skip new rows. The message advised another label, which would load the rows twice; it now says that a retry's first attempt is stored. |
 | A view keeps the meaning that a replacement gave it | Only the current text of each view is stored. |
 

@@ -10,10 +10,15 @@ predate a later one.
 
 **Fix.** It counts every start that was confirmed before the inventory was requested.
 
-**What remains.** A backup of workers that was taken since the last restart of all coordinators lacks no confirmed
-start, so they look like old disks and catch up.
+That left backups that were taken since the last restart of all coordinators. Each drop, truncation, merge or deletion
+of a whole load now writes its version to the workers, and the catalog confirms it once two have stored it. The history
+could not serve for this, because the next commit gives it to a restored worker. Workers miss removals in most outages,
+so they get `has_foreign_files` only if all members run and fewer than two are current. While members or sections are
+missing, they only keep their unused files.
 
-**Test.** `ForeignDirectoryTest.coordinatorThatRunsDuringARestoreDeletesNoRestoredFile`. It fails without the fix. The
-tester's script passes.
+**Cost.** Such a commit syncs one more small file on each worker, waits for two, and adds a catalog entry. It was not
+timed. A removal whose coordinator dies before the confirmation leaves no evidence until the next one.
 
-`ForeignDirectoryTest.coordinatorThatRanDuringTheBackupDeletesNoRestoredFile` shows the remaining case, as an expected failure.
+**Test.** In `ForeignDirectoryTest`: `coordinatorThatRunsDuringARestoreDeletesNoRestoredFile`,
+`coordinatorThatRanDuringTheBackupDeletesNoRestoredFile` and `restoredSourcesOfARewriteOutlastACommitAndALateWorker`.
+`workersThatMissRemovalsInTurnAreNoSignOfARestore` guards against a false alarm. The tester's script passes.

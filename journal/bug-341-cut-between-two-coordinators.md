@@ -1,12 +1,15 @@
-# Bug 341: a follower that is cut off only from the leader refuses its clients
+# Bug 341: a follower that was cut off only from the leader refused its clients
 
 **Found by** the record tester (a model).
 
-**Symptom.** It gives 57P03 although it reaches the third coordinator. No answer is wrong.
+**Symptom.** It gave 57P03 although it reached the third coordinator. No answer was wrong.
 
-**Cause.** It receives no entries, while the leader keeps its quorum with the third.
+**Cause.** It received no entries, while the leader kept its quorum with the third.
 
-**Open.** Serving would need a relay of Raft's messages, or a transfer of leadership to the third coordinator. Neither
-was tried.
+**Fix.** Each follower asks the other once a second whether it reaches the leader. After three denials it starts an
+election, if it reaches the leader and most of its workers. A resignation would not do, because the cut-off follower
+could win.
 
-**Test.** `CoordinatorLinkFailureTest` is expected to fail.
+**Cost.** Two small calls a second for each follower. Statements on the cut-off one wait for the election.
+
+**Test.** `CoordinatorLinkFailureTest`, which was the expected failure.

@@ -1,6 +1,5 @@
 package dev.trivet.io;
 
-import java.util.function.BiPredicate;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import io.netty.bootstrap.Bootstrap;
@@ -24,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A transport's sockets and sessions: listens, dials on demand, and charges frames to the link. */

@@ -1,6 +1,5 @@
 package dev.trivet.io;
 
-import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.SqlState;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.trivet.node;
 
 import dev.trivet.io.Disk;
-import java.util.List;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.RecordFiles;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -84,7 +84,8 @@ final class CoordinatorFence implements AutoCloseable {
     updateProcesses();
     ProcessId process = new ProcessId(nodeId, incarnation);
     if (replaced.contains(process) && reported.add(process)) {
-      LOG.error("a replaced process of coordinator {} still runs; it is refused, so stop it", nodeId);
+      LOG.error(
+          "a replaced process of coordinator {} still runs; it is refused, so stop it", nodeId);
     }
     return !replaced.contains(process);
   }
@@ -93,8 +94,7 @@ final class CoordinatorFence implements AutoCloseable {
     Processes processes = advanceTick();
     if (writeDelayTickCount > 0) {
       writeDelayTickCount--;
-    } else if (processes.equals(saved)
-        || RecordFiles.tryWriteCopies(disks, FILE_NAME, processes)) {
+    } else if (processes.equals(saved) || RecordFiles.tryWriteCopies(disks, FILE_NAME, processes)) {
       saved = processes;
     } else {
       writeDelayTickCount = WRITE_RETRY_TICK_COUNT;

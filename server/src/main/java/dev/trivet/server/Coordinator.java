@@ -8,6 +8,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.maintenance.LeaderIsolationMonitor;
+import dev.trivet.coordinator.maintenance.LeaderLinkMonitor;
 import dev.trivet.coordinator.maintenance.LegacyDirectoryVerifier;
 import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.maintenance.RollbackGuard;
@@ -67,6 +68,7 @@ public final class Coordinator implements AutoCloseable {
                 config.timing().failureTimeout()));
     rollbackGuard = node.addService(new RollbackGuard(node, catalog, membership));
     node.addService(new LeaderIsolationMonitor(node, catalog, membership));
+    node.addService(new LeaderLinkMonitor(node, catalog, membership));
     node.addService(new LegacyDirectoryVerifier(node, catalog, membership));
     FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);
     transactions = new Transactions(catalog, membership, diagnoser, transport, node.getClock());

@@ -1,6 +1,5 @@
 package dev.trivet.cluster;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.trivet.columnar.SqlState;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,7 +86,8 @@ final class ClusterStarter {
   }
 
   /** Waits only for SQL, and for the nodes whose id {@code isAwaited}. */
-  static void awaitReady(LocalCluster cluster, Duration catchUpTimeout, Predicate<String> isAwaited) {
+  static void awaitReady(
+      LocalCluster cluster, Duration catchUpTimeout, Predicate<String> isAwaited) {
     Clock clock = Clock.getSystemClock();
     long startNanos = clock.getNanoTime();
     long lastNotUpNanos = startNanos;

@@ -1,6 +1,5 @@
 package dev.trivet.cluster;
 
-import java.util.function.Predicate;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.trivet.node.NodeConfig;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a local cluster, in the form that {@code trivet cluster status} prints. */
@@ -83,6 +83,7 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
   }
 
   StatusReport selectNodes(Predicate<String> isSelected) {
-    return new StatusReport(url, nodes.stream().filter(node -> isSelected.test(node.nodeId())).toList());
+    return new StatusReport(
+        url, nodes.stream().filter(node -> isSelected.test(node.nodeId())).toList());
   }
 }

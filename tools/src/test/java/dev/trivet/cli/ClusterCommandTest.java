@@ -1,6 +1,5 @@
 package dev.trivet.cli;
 
-import dev.trivet.cluster.ResizeClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.FreePorts;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.LocalResizer;
+import dev.trivet.cluster.ResizeClient;
 import dev.trivet.io.Clock;
 import dev.trivet.loader.SqlUrl;
 import dev.trivet.pgwire.SqlClient;

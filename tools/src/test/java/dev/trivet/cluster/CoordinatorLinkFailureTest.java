@@ -1,7 +1,6 @@
 package dev.trivet.cluster;
 
 import dev.trivet.io.NetworkFault;
-import dev.trivet.knownbugs.ExpectedFailure;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -11,15 +10,12 @@ class CoordinatorLinkFailureTest extends LoadFixture {
     startCluster(3, 2);
     String leaderId = cluster.waitForLeader();
     String followerId = getFollowerIds().getFirst();
+    String thirdId = getFollowerIds().getLast();
     cluster.getNode(followerId).getTransport().setFault(NetworkFault.ofPartition(Set.of(leaderId)));
 
-    // Whichever of the two leads, the other one refuses.
-    ExpectedFailure.assertBugShows(
-        341,
-        "quorum|leader|cut off",
-        () -> {
-          openSnapshot(followerId).close();
-          openSnapshot(leaderId).close();
-        });
+    InProcessCluster.waitUntil(
+        "the third coordinator leads", () -> cluster.waitForLeader().equals(thirdId));
+    openSnapshot(followerId).close();
+    openSnapshot(leaderId).close();
   }
 }

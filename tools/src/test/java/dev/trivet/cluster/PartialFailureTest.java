@@ -6,11 +6,13 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeState;
+import dev.trivet.server.Coordinator;
 import dev.trivet.storage.HistoryFile;
 import dev.trivet.storage.StorageMessages.BeginRound;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes that answer messages, but whose disks do not complete a sync. */
@@ -62,6 +64,24 @@ class PartialFailureTest extends LoadFixture {
       testEnd.complete(null);
       stalledDisks.forEach(disk -> disk.setFault(DiskFault.NONE));
     }
+  }
+
+  @Test
+  void canceledWaitDoesNotEndTheRecordingOfADefinition() {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    cluster.killNode("worker-1");
+    Coordinator coordinator = cluster.getCoordinator(COORDINATOR);
+    long version = coordinator.getCatalog().commitChanges(List.of());
+
+    Thread.currentThread().interrupt();
+    coordinator.getTransactions().recordCommit(version, Stream.empty(), false);
+    assertThat(Thread.interrupted()).isTrue();
+
+    InProcessCluster.waitUntil(
+        "the only record is marked",
+        () ->
+            new HistoryFile(List.of(getDisk("worker-0"))).getHistory().findSingleRecordVersion()
+                > version);
   }
 
   private Disk getDisk(String nodeId) {

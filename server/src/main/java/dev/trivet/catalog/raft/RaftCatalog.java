@@ -152,6 +152,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     supervisor.findMember().ifPresent(member -> member.resignLeadership(reason));
   }
 
+  /** Makes this follower a candidate, although the leader may be alive. */
+  public void startElection(String reason) {
+    supervisor.findMember().ifPresent(member -> member.startElection(reason));
+  }
+
   /** Sets or clears the error with which this leader fails reads while the catalog is empty. */
   public void refuseRequests(@Nullable String reason) {
     supervisor.findMember().ifPresent(member -> member.refuseRequests(reason));

@@ -184,6 +184,13 @@ final class RaftMember implements AutoCloseable {
     rpc.suspendRequests(requestTimeout.multipliedBy(3));
   }
 
+  void startElection(String reason) {
+    if (!isAbstaining() && !hasFailed()) {
+      LOG.warn("starting an election: {}", reason);
+      Elections.startElection(division);
+    }
+  }
+
   void acceptDisconnect(String nodeId) {
     if (!isAbstaining() && !hasFailed()) {
       elections.acceptDisconnect(nodeId);
