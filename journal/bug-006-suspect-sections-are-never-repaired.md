@@ -23,27 +23,35 @@ the indexes of its sections, and repair has by then copied or requested them all
 seal's or a copy's order of chunks, with all of the worker's sections of the load or those that no other old file has.
 The partner's checksum decides, so a wrong candidate passes as rarely as a damaged block does in any read.
 
+Files of format 1 have two more candidates, for their row groups in sequence.
+
+If no replica lists the section's index, each worker looks for it in its retained files (`DirectoryRecovery`). A file of
+format 3 has its entries, directory and trailer twice, and the search finds the earlier trailer. In format 2, it corrects one
+damaged byte of the directory or trailer by their checksum. It accepts that only if the correction is unique, every entry then
+matches its own checksum, and the buckets ascend.
+
 **Still open.** In these cases queries fail with an error, and the files are retained.
 
-- The same block is damaged on both replicas. No fix is possible in general, because the bytes no longer exist.
-- No replica has a verified index of the section: both workers have restarted with its entry or their directories
-  damaged. The entries could be parsed and compared between the replicas, but only the directory says to which bucket an
-  entry belongs, and the catalog has no checksums of sections. A section under the wrong bucket passes all its checksums,
-  yet gives wrong joins and takes another section's deletions. Not attempted for that reason. A safe fix needs the bucket
-  and a checksum in each entry, which no existing file has. Damage to nothing but the trailers' length, versions or
-  magic number could be undone safely with the directory's checksum; that was not built.
-- The entry is lost and the layout cannot be recomputed: sections have moved to or from the worker since it wrote the
-  file, several of its files of the load are unreadable, or `memory_bytes` has changed and the file has several column
-  buffers. Trying every offset was rejected without a trial: 32 bits match by chance about once in 4 GB of offsets, so it
-  could turn an error into wrong rows. The layout of format 1 could be recomputed too, but was not, since compaction
-  rewrites those files.
+- The same block is damaged on both replicas, or in format 3 all four copies of an entry or a directory. No fix is possible
+  in general, because the bytes no longer exist.
+- Both workers have restarted with damage to a section's entry or their directory, in files of an earlier release, beyond
+  the one byte above. Only the directory says to which bucket an entry belongs, and the catalog has no checksums of sections. A
+  section under the wrong bucket passes all its checksums, yet gives wrong joins and takes another section's deletions.
+  Correcting a byte of an entry, or of a directory of format 1, was rejected by calculation: wider damage to 100 KB passes for
+  one byte once in 170 times, and no second checksum would notice the wrong page bounds that can result.
+- In a file of an earlier release, the entry is lost, the partner's block is damaged, and the layout cannot be recomputed:
+  sections have moved to or from the worker since it wrote the file, several of its files of the load are unreadable, or
+  `memory_bytes` has changed. Trying every offset was rejected without a trial: 32 bits match by chance about once in 4 GB of
+  offsets, so it could turn an error into wrong rows.
 
 **Cost.** The inventory has two more fields, and workers have two more requests. A worker keeps the index of each
-section that it could not repair in memory, outside its accounting.
+section that it could not repair in memory, outside its accounting. New files store their indexes twice, which adds about 12
+bytes for each page of 2,048 values.
 
 **Tests.** `ScrubberTest.sectionsCountAgainOnceTheirReadErrorHasEnded`,
 `DiskFailureTest.aCopyCombinesTheIntactBlocksOfOneChunk` and `ReplicaSafetyTest.repairCombinesTwoSuspectReplicas`.
 `RetainedFileTest.repairUsesTheBlocksOfAFileWithADamagedDirectory` fails without the search, and
 `DiskFailureTest.aCopyUsesAStripedFileWhoseTrailerIsMegabytesFromItsEnd` covers two disks.
 `RetainedBlockReaderTest` and `RetainedFileTest.repairUsesTheBlocksOfASectionWithoutItsEntryAfterARestart` cover lost
-entries. `OpenStorageBugsTest.repairRestoresASectionAfterBothDirectoriesAreDamaged` is an expected failure.
+entries. `RetainedFileTest.repairRestoresALoadAfterBothDirectoriesAreDamaged` covers the backup, and `OldFormatRecoveryTest`
+the files of earlier releases. Its `sectionOfATruncatedFormat2FileIsRecovered` is an expected failure.

@@ -17,3 +17,8 @@ section of a load that the catalog no longer has.
 **Tests.** `StorageAvailabilityTest.snapshotWhoseLeaseHasExpiredIsReportedAsTooOld`,
 `emptyReplicaWithStoppedPartnerIsReportedAsUnavailable`, and
 `PinnedLoadsTest.expiredSnapshotIsReportedAsTooOldAfterBothWorkersRestart`.
+
+**Does 72000 hide a real loss?** If both disks of a load that only a snapshot still reads are emptied, that snapshot gets 72000
+too, with a message that names the table and both workers. No table has those files any more, so a retry is the right
+response. The loss of a table's current rows still gives XX001
+(`PinnedLoadsTest.lossOfBothReplicasIsAnOldSnapshotOnlyForRowsThatNoTableHas`).

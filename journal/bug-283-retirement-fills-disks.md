@@ -23,3 +23,7 @@ and leave it over 80% full, now waits.
 
 **Test.** `MoveSpaceTest.retirementThatDoesNotFitLeavesFreeSpaceAndCanBeUndone`, which fails with the fix disabled.
 The tester's script passes, also with a load during the retirement and a check that the second move ends.
+
+**Is that `ready` safe?** By a reading of the documented steps, yes. A retiring worker is stopped once it is `spare`, and the
+launcher waits for `moving_load_count`; neither uses `state`. A rolling restart does, but a move waits only for a section whose two
+recorded copies exist, on two hosts if there are two. The exception was a retiring holder (bug 443).

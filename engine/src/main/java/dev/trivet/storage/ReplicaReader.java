@@ -43,7 +43,7 @@ final class ReplicaReader {
   /** Asks for the bytes of slices, one after another, as the payload. */
   record ReadSlices(long loadId, int bucket, List<SliceAddress> slices) implements Request<Void> {}
 
-  /** Has a worker search its retained files for a section, with the index of another replica. */
+  /** Has a worker search its retained files for a section. */
   record RecoverSection(SectionLocation location) implements Request<Void> {}
 
   /** Asks for one block from a {@link RetainedBlockReader}, as the payload. */
@@ -187,8 +187,10 @@ final class ReplicaReader {
     IoAccount account = BackgroundAccounts.createForMaintenance();
     for (StripedFile file : store.listRetainedFiles(location.loadId())) {
       if (store.findSection(location.loadId(), location.bucket()) == null) {
-        new SectionEntrySearch(file, account)
-            .findSection(location.bucket(), readIndex(location, account).index())
+        new DirectoryRecovery(file, account)
+            .findSection(location.bucket())
+            .or(() -> DiskSet.tryRead(() -> readIndex(location, account).index())
+                .flatMap(index -> new SectionEntrySearch(file, account).findSection(location.bucket(), index)))
             .ifPresent(store::addSuspectSection);
       }
     }

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Reads a block from a retained file in which its section's entry is lost. It recomputes the offset
  * from the indexes of the file's sections, which repair has copied to this worker again or has
- * asked for. A block has at most four candidate offsets in a file, so its checksum remains a strong
+ * asked for. A block has at most six candidate offsets in a file, so its checksum remains a strong
  * test. Thread-safe.
  */
 final class RetainedBlockReader {
@@ -89,9 +89,13 @@ final class RetainedBlockReader {
       Map<Integer, SectionIndex> indexes = new TreeMap<>(requested);
       sections.forEach(section -> indexes.put(section.bucket(), section.index()));
       List<Chunk> chunks = listChunks(indexes);
-      offsets.add(computeOffset(chunks, target));
+      if (requested.values().stream().anyMatch(SectionIndex::isFromFormat1)) {
+        // Format 1 has no column buffer.
+        offsets.add(computeOffset(chunks, target, 0));
+      }
+      offsets.add(computeOffset(chunks, target, columnBufferBytes));
       chunks.sort(COPY_ORDER);
-      offsets.add(computeOffset(chunks, target));
+      offsets.add(computeOffset(chunks, target, columnBufferBytes));
     }
     return offsets;
   }
@@ -112,7 +116,7 @@ final class RetainedBlockReader {
   }
 
   /** Returns where a {@link SectionFileWriter} that is given {@code chunks} puts {@code target}. */
-  private long computeOffset(List<Chunk> chunks, Chunk target) {
+  private static long computeOffset(List<Chunk> chunks, Chunk target, long columnBufferBytes) {
     int targetIndex = chunks.indexOf(target);
     long flushedBytes = 0;
     long bufferedBytes = 0;

@@ -15,9 +15,9 @@ record Section(int bucket, SectionIndex index, StripedFile file, long[][] chunkO
     return index.bytes().length + getOffsetBytes();
   }
 
-  /** Returns about the bytes that the section takes in its file. */
+  /** Returns about the bytes that the section takes in its file, with the backup of its index. */
   long getFileBytes() {
-    return index.getFileBytes() + getOffsetBytes();
+    return index.getFileBytes() + getRetainedBytes();
   }
 
   private long getOffsetBytes() {

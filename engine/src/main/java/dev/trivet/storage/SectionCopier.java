@@ -89,9 +89,17 @@ final class SectionCopier {
   }
 
   private CopiedSection readIndex(long loadId, SectionSource source) {
-    RemoteSection remote =
-        replicas.readIndex(
-            new SectionLocation("the data", loadId, source.bucket(), source.nodeIds()), account);
+    SectionLocation location = new SectionLocation("the data", loadId, source.bucket(), source.nodeIds());
+    RemoteSection remote;
+    try {
+      remote = replicas.readIndex(location, account);
+    } catch (TrivetException e) {
+      if (!isDamagedOrAbsent(e)) {
+        throw e;
+      }
+      replicas.requestRecovery(location, account);
+      remote = replicas.readIndex(location, account);
+    }
     return new CopiedSection(remote, remote.index().getFileBytes());
   }
 

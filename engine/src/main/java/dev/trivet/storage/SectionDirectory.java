@@ -1,5 +1,8 @@
 package dev.trivet.storage;
 
+import java.util.function.LongSupplier;
+import java.util.HashSet;
+import java.util.Arrays;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -17,7 +20,8 @@ import java.util.zip.CRC32C;
 /**
  * The end of a data file: an entry for each section, a directory of the entries, and a trailer. An
  * entry has the section's index and the offset of each chunk. Entries are read one at a time, so
- * their total size has no limit. From version 3, the directory starts with the id of the load.
+ * their total size has no limit. From version 3, the directory starts with the id of the load,
+ * and the file has all three parts twice. The first set is the backup for {@link DirectoryRecovery}.
  *
  * <p>The trailer keeps its layout in every version: the directory's length, the format version, the
  * key hash version, a checksum of those three and the directory, and a magic number.
@@ -41,14 +45,36 @@ final class SectionDirectory {
 
   private final StripedFile file;
   private final IoAccount account;
+  private final LongSupplier readEnd;
+  private final byte[] correctedSuffix;
 
   SectionDirectory(StripedFile file, IoAccount account) {
-    this.file = file;
-    this.account = account;
+    this(file, account, file::readSize, new byte[0]);
   }
 
-  /** Appends the entries of {@code sections}, the directory and the trailer. */
+  /** The trailer ends at {@code readEnd}, and {@code correctedSuffix} replaces the bytes up to there. */
+  SectionDirectory(StripedFile file, IoAccount account, LongSupplier readEnd, byte[] correctedSuffix) {
+    this.file = file;
+    this.account = account;
+    this.readEnd = readEnd;
+    this.correctedSuffix = correctedSuffix;
+  }
+
+  /** Appends the entries of {@code sections}, the directory and the trailer, after their backup. */
   static void write(List<Section> sections, StripedFileWriter writer) {
+    writeCopy(sections, writer);
+    writeCopy(sections, writer);
+  }
+
+  /** Returns whether the fixed fields of a trailer of {@code formatVersion} follow {@code index}. */
+  static boolean isTrailer(byte[] data, int index, int formatVersion) {
+    ByteInput input = new ByteInput(data, index + Integer.BYTES);
+    boolean hasVersions = input.readInt() == formatVersion && input.readInt() == KeyHasher.VERSION;
+    input.skipBytes(Integer.BYTES);
+    return hasVersions && input.readInt() == MAGIC;
+  }
+
+  private static void writeCopy(List<Section> sections, StripedFileWriter writer) {
     ByteOutput directory = new ByteOutput();
     directory.writeSignedVarLong(writer.getFile().loadId());
     ByteOutput entry = new ByteOutput();
@@ -84,13 +110,31 @@ final class SectionDirectory {
     return new Contents(sections, sections.size() == entries.size());
   }
 
-  /** Returns the buckets that {@link #readContents} would find, without their indexes in memory. */
+  /** Like {@link #readContents}, for one section of a file from version 2 on. */
+  Optional<Section> findSection(int bucket) {
+    return readDirectory(readTrailer(), SectionDirectory::readEntry).stream()
+        .filter(entry -> entry.bucket == bucket)
+        .findFirst()
+        .flatMap(this::readSection);
+  }
+
+  /** Returns the buckets whose entries and backups are intact, without their indexes in memory. */
   Set<Integer> findIntactBuckets() {
     Trailer trailer = readTrailer();
     if (trailer.formatVersion == 1) {
       return Set.copyOf(readDirectory(trailer, input -> readVersion1Section(input).bucket()));
     }
-    return readDirectory(trailer, SectionDirectory::readEntry).stream()
+    List<Entry> entries = readDirectory(trailer, SectionDirectory::readEntry);
+    Set<Integer> buckets = new HashSet<>(verifyEntries(entries));
+    if (trailer.formatVersion >= 3) {
+      Trailer backupTrailer = readTrailer(entries.getFirst().start);
+      buckets.retainAll(verifyEntries(readDirectory(backupTrailer, SectionDirectory::readEntry)));
+    }
+    return buckets;
+  }
+
+  private Set<Integer> verifyEntries(List<Entry> entries) {
+    return entries.stream()
         .filter(
             entry ->
                 DiskSet.tryRead(() -> computeChecksum(entry.start, entry.start + entry.length))
@@ -115,7 +159,10 @@ final class SectionDirectory {
   }
 
   private Trailer readTrailer() {
-    long size = file.readSize();
+    return readTrailer(readEnd.getAsLong());
+  }
+
+  private Trailer readTrailer(long size) {
     checkIntact(size >= TRAILER_BYTES, "it is too short");
     ByteInput input = new ByteInput(readBytes(size - TRAILER_BYTES, TRAILER_BYTES), 0);
     int length = input.readInt();
@@ -216,6 +263,11 @@ final class SectionDirectory {
   }
 
   private byte[] readBytes(long start, int length) {
+    long suffixStart = correctedSuffix.length == 0 ? Long.MAX_VALUE : readEnd.getAsLong() - correctedSuffix.length;
+    if (start >= suffixStart) {
+      int index = (int) (start - suffixStart);
+      return Arrays.copyOfRange(correctedSuffix, index, index + length + ByteInput.PADDING_BYTES);
+    }
     return file.startRead(List.of(new ByteRange(start, start + length)), account).get();
   }
 

@@ -20,6 +20,11 @@ record SectionEntrySearch(StripedFile file, IoAccount account) {
   /** The bytes after an entry within which a file ends: later entries, directory and trailer. */
   private static final long MAX_SUFFIX_BYTES = 64 << 20;
 
+  /** Tests {@code data[index]}, which is the byte at {@code offset} of the file. */
+  interface Matcher {
+    Optional<Section> findMatch(byte[] data, int index, long offset);
+  }
+
   Optional<Section> findSection(int bucket, SectionIndex index) {
     List<RowGroupIndex> rowGroups = index.readRowGroups();
     long[][] chunkOffsets = new long[rowGroups.getFirst().getColumnCount()][rowGroups.size()];
@@ -28,23 +33,37 @@ record SectionEntrySearch(StripedFile file, IoAccount account) {
     SectionDirectory.writeEntryPrefix(section, prefix);
     int prefixBytes = prefix.getSize();
     int maxEntryBytes = prefixBytes + chunkOffsets.length * rowGroups.size() * MAX_VAR_LONG_BYTES;
-    int stepBytes = Math.max(PIECE_BYTES, maxEntryBytes);
-    long fileEnd = findFileEnd();
-    long searchStart = Math.max(0, fileEnd - MAX_SUFFIX_BYTES - maxEntryBytes);
-    for (long end = fileEnd; end > searchStart; end -= stepBytes) {
-      long start = Math.max(searchStart, end - stepBytes);
-      byte[] data = new byte[(int) (end - start) + maxEntryBytes + ByteInput.PADDING_BYTES];
-      copyReadableBytes(new ByteRange(start, Math.min(fileEnd, end + maxEntryBytes)), data, 0);
-      for (int i = 0; i < end - start; i++) {
-        if (Arrays.equals(data, i, i + prefixBytes, prefix.getData(), 0, prefixBytes)) {
+    return findLastMatch(
+        maxEntryBytes,
+        (data, start, _) -> {
+          if (!Arrays.equals(data, start, start + prefixBytes, prefix.getData(), 0, prefixBytes)) {
+            return Optional.empty();
+          }
           // The zeros after the copy end any variable-length integer that damage has extended.
           byte[] offsets = new byte[2 * (maxEntryBytes - prefixBytes)];
-          System.arraycopy(data, i + prefixBytes, offsets, 0, maxEntryBytes - prefixBytes);
+          System.arraycopy(data, start + prefixBytes, offsets, 0, maxEntryBytes - prefixBytes);
           SectionDirectory.readChunkOffsets(new ByteInput(offsets, 0), chunkOffsets);
+          long fileEnd = findFileEnd();
           for (long[] column : chunkOffsets) {
             Arrays.setAll(column, rowGroup -> Math.clamp(column[rowGroup], 0, fileEnd));
           }
           return Optional.of(section);
+        });
+  }
+
+  /** Searches piece by piece from the end. {@code matcher} may read {@code maxMatchBytes}. */
+  Optional<Section> findLastMatch(int maxMatchBytes, Matcher matcher) {
+    int stepBytes = Math.max(PIECE_BYTES, maxMatchBytes);
+    long fileEnd = findFileEnd();
+    long searchStart = Math.max(0, fileEnd - MAX_SUFFIX_BYTES - maxMatchBytes);
+    for (long end = fileEnd; end > searchStart; end -= stepBytes) {
+      long start = Math.max(searchStart, end - stepBytes);
+      byte[] data = new byte[(int) (end - start) + maxMatchBytes + ByteInput.PADDING_BYTES];
+      copyReadableBytes(new ByteRange(start, Math.min(fileEnd, end + maxMatchBytes)), data, 0);
+      for (int i = 0; i < end - start; i++) {
+        Optional<Section> match = matcher.findMatch(data, i, start + i);
+        if (match.isPresent()) {
+          return match;
         }
       }
     }

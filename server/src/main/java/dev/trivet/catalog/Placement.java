@@ -62,9 +62,13 @@ public record Placement(
     return findIndex(nodeId) >= 0;
   }
 
+  public boolean hasSeveralHosts() {
+    return HomeAssigner.hasSeveralHosts(nodes);
+  }
+
   /** Returns whether both homes of a bucket are on one host, although there is another. */
   public boolean hasHomesOnOneHost() {
-    return HomeAssigner.hasSeveralHosts(nodes) && homes.stream().anyMatch(this::isOnOneHost);
+    return hasSeveralHosts() && homes.stream().anyMatch(this::isOnOneHost);
   }
 
   /** Returns whether a load has this bucket count, and its rows are on these replicas. */

@@ -1,5 +1,9 @@
 package dev.trivet.cluster;
 
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.io.Transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -126,6 +130,25 @@ class OpenLoadHostRestartTest extends LoadFixture {
 
       assertThatThrownBy(() -> client.execute("COMMIT")).hasMessageContaining("bucket");
       client.assertRows("SELECT count(*) FROM t", "0");
+    }
+  }
+
+  @Test
+  void hostIsNotReadyWhileTheCoordinatorOfALoadIsSilent() {
+    Transport transport = cluster.getNode(COORDINATOR).getTransport();
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      stageLoad(COORDINATOR, transaction, 0, null);
+      transport.setRequestInterceptor(
+          request -> {
+            if (request.getClass().getSimpleName().equals("GetActivity")) {
+              throw new TrivetException(SqlState.CONNECTION_FAILURE, "injected failure");
+            }
+          });
+      startFirstHostAndAwaitRound();
+      assertThat(FIRST_HOST_IDS).noneMatch(this::isReady);
+
+      transport.setRequestInterceptor(_ -> {});
+      FIRST_HOST_IDS.forEach(this::waitUntilReady);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import dev.trivet.coordinator.membership.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
@@ -153,6 +154,32 @@ class PinnedLoadsTest extends LoadFixture {
       waitForMaintenanceRounds();
 
       client.assertError(SUM_QUERY, "72000", "snapshot too old");
+    }
+  }
+
+  @Test
+  void lossOfBothReplicasIsAnOldSnapshotOnlyForRowsThatNoTableHas() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE TABLE kept AS TABLE t");
+      client.execute(BEGIN_SNAPSHOT);
+      new ResizeClient(cluster.getUrl()).runStatement("TRUNCATE t", List.of());
+      cluster.getWorkerIds().forEach(cluster::killNode);
+      for (String workerId : cluster.getWorkerIds()) {
+        eraseDisks(workerId);
+      }
+      Membership membership = cluster.getCoordinator(COORDINATOR).getMembership();
+      InProcessCluster.waitUntil("no worker is up", () -> membership.getUpWorkers().isEmpty());
+      cluster.getWorkerIds().forEach(cluster::startNode);
+      InProcessCluster.waitUntil(
+          "both workers are up, and have each other's address",
+          () -> membership.getUpWorkers().size() == 2 && cluster.getWorkerIds().stream().allMatch(id -> cluster.getWorkerIds().stream().allMatch(cluster.getNode(id).getTransport()::hasAddress)));
+
+      client.execute("SAVEPOINT before_error");
+      client.assertError(SUM_QUERY, "72000", "no replica of table \"t\"", "worker-0", "worker-1");
+      client.execute("ROLLBACK TO before_error");
+      client.assertError("SELECT sum(id) FROM kept", "XX001", "no replica of table \"kept\"");
     }
   }
 

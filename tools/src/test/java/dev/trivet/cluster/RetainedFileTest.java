@@ -1,5 +1,7 @@
 package dev.trivet.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.pgwire.SqlClient;
@@ -56,6 +58,27 @@ class RetainedFileTest extends LoadFixture {
     waitForExactlyTwoCopies();
     InProcessCluster.waitUntil("the damaged file is deleted", () -> Files.notExists(file));
     cluster.killNode("worker-1");
+    assertLoads(0);
+  }
+
+  /** The damage covers the magic number, the directory's end, or the directory and some entries. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "21, true", "600, false"})
+  void repairRestoresALoadAfterBothDirectoriesAreDamaged(int damagedBytes, boolean isTruncated) throws IOException {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    cluster.getWorkerIds().forEach(cluster::killNode);
+    List<Path> files = new ArrayList<>();
+    for (String workerId : cluster.getWorkerIds()) {
+      files.add(listFiles(workerId, DATA_FILE_PATTERN).getFirst());
+      byte[] bytes = Files.readAllBytes(files.getLast());
+      byte[] truncated = Arrays.copyOf(bytes, bytes.length - damagedBytes);
+      Files.write(files.getLast(), isTruncated ? truncated : Arrays.copyOf(truncated, bytes.length));
+    }
+    cluster.getWorkerIds().forEach(cluster::startNode);
+    cluster.waitUntilReady();
+
+    InProcessCluster.waitUntil("the damaged files are deleted", () -> files.stream().allMatch(Files::notExists));
     assertLoads(0);
   }
 

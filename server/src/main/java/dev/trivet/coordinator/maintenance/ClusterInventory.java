@@ -93,6 +93,12 @@ record ClusterInventory(
         .toList();
   }
 
+  /** Returns whether a worker has a suspect copy of a section, or a retained file of its load. */
+  boolean hasDamagedCopy(long loadId, int bucket) {
+    return getDamagedCopies(loadId).values().stream()
+        .anyMatch(copy -> copy.hasRetainedFiles() || copy.suspectBuckets().contains(bucket));
+  }
+
   /** Returns the workers that store each of the load's sections, by bucket. */
   Map<Integer, List<String>> getHolders(long loadId) {
     Map<Integer, List<String>> holders = new HashMap<>();

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import java.util.function.Predicate;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -137,6 +138,10 @@ final class Collector {
       leases = leases.merge(activity.leases);
       abandonedIds.addAll(activity.abandonedLoadIds);
       pinned.addAll(coordinatorId, activity.pinnedLoads);
+      if (activity.leases.equals(Summary.UNKNOWN)
+          && runningIds.stream().map(current.runningLoads()::get).anyMatch(Predicate.not(LoadRecord::compaction))) {
+        pinned.silentIds().add(coordinatorId);
+      }
     }
     return new Activity(leases, abandonedIds, pinned);
   }

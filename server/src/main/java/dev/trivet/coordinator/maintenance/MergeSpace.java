@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.storage.HiddenColumn;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
 import dev.trivet.storage.StorageMessages.Inventory;
@@ -53,15 +54,18 @@ final class MergeSpace {
    * of its even share, which covers the buckets that it has yet to receive.
    */
   private Map<String, Long> estimateBytes(CatalogSnapshot snapshot, List<StoredLoad> sources) {
-    Map<Long, Double> liveFractions = new HashMap<>();
+    Map<Long, Double> sizeRatios = new HashMap<>();
     Placement placement = snapshot.getPlacement();
     long[] bucketBytes = new long[placement.getBucketCount()];
+    // Each hidden column tells a row's source from the others, which no source had to store.
+    double hiddenBytesPerRow = HiddenColumn.STORED_COUNT * Math.log(sources.size()) / Math.log(1 << Byte.SIZE);
     for (StoredLoad load : sources) {
       int childCount =
           bucketBytes.length / snapshot.getState().getReplicaMap(load).getBucketCount();
       double liveFraction = (double) load.getLiveRowCount() / load.rowCount();
-      liveFractions.put(load.loadId(), liveFraction);
-      long childBytes = (long) (liveFraction * load.getSectionBytes() / childCount);
+      double sizeRatio = liveFraction * (1 + hiddenBytesPerRow * load.rowCount() / Math.max(1, load.storedBytes()));
+      sizeRatios.put(load.loadId(), sizeRatio);
+      long childBytes = (long) (sizeRatio * load.getSectionBytes() / childCount);
       for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
         bucketBytes[bucket] += load.buckets().contains(bucket / childCount) ? childBytes : 0;
       }
@@ -77,7 +81,7 @@ final class MergeSpace {
           double liveBytes =
               inventory.loads().stream()
                   .mapToDouble(
-                      load -> load.storedBytes() * liveFractions.getOrDefault(load.loadId(), 0.0))
+                      load -> load.storedBytes() * sizeRatios.getOrDefault(load.loadId(), 0.0))
                   .sum();
           bytesByNode.merge(nodeId, (long) liveBytes, Math::max);
         });

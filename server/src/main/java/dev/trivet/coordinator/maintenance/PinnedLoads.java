@@ -1,5 +1,8 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.catalog.Placement;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.node.NodeState;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.SnapshotLeases;
@@ -26,19 +29,20 @@ import java.util.stream.Collectors;
  * @param latestLoads those of {@code loads} whose maps a coordinator gives to its next statement
  * @param unsealedMapIds the maps of the loads that still take rows
  * @param coordinatorIds the coordinators that have reported loads to the leader
+ * @param silentIds the coordinators that have not answered, although they may still commit a load
  */
 record PinnedLoads(
     Set<PinnedLoad> loads,
     Set<PinnedLoad> latestLoads,
     Set<Long> unsealedMapIds,
     Map<Long, ReplicaMap> replicaMaps,
-    Set<String> coordinatorIds) {
+    Set<String> coordinatorIds, Set<String> silentIds) {
   /** A load on the workers of one replica map. */
   record PinnedLoad(long loadId, BucketSet buckets, long replicaMapId, long storedBytes) {}
 
   static PinnedLoads createEmpty() {
     return new PinnedLoads(
-        new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashSet<>());
+        new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashSet<>(), new HashSet<>());
   }
 
   /**
@@ -132,6 +136,18 @@ record PinnedLoads(
         .map(replicaMaps::get)
         .flatMap(map -> separation.findTargets(map).stream())
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the members that stay as they are, because an unreported load may need their host. */
+  List<String> findUnverifiedWorkers(Placement placement, List<WorkerStatus> workers) {
+    if (silentIds.isEmpty() || !placement.hasSeveralHosts()) {
+      return List.of();
+    }
+    return workers.stream()
+        .filter(worker -> worker.state() != NodeState.READY)
+        .map(WorkerStatus::getNodeId)
+        .filter(placement::isMember)
+        .toList();
   }
 
   private ReplicaMap getMap(PinnedLoad load) {

@@ -57,7 +57,7 @@ final class PinnedRepairPlan {
     Map<Integer, List<String>> holdersByBucket = inventory.getHolders(load.loadId());
     for (int bucket : load.buckets().stream().toArray()) {
       List<String> holders = holdersByBucket.getOrDefault(bucket, List.of());
-      if (!holders.isEmpty() || !inventory.getSuspectHolders(load.loadId(), bucket).isEmpty()) {
+      if (!holders.isEmpty() || inventory.hasDamagedCopy(load.loadId(), bucket)) {
         planCopies(
             bucket, holders, isMovable ? planMove(bucket, holders) : map.getReplicas(bucket));
       }

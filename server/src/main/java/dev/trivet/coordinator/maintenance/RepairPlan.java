@@ -192,7 +192,7 @@ final class RepairPlan {
     }
     preferred.stream().filter(nodeId -> !holders.contains(nodeId)).forEach(laggingNodeIds::add);
     if (chosen.size() < placement.getReplicaCount()
-        || (holders.isEmpty() && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty())) {
+        || (holders.isEmpty() && !inventory.hasDamagedCopy(load.loadId(), bucket))) {
       return;
     }
     // A section without a holder has a request of its own, and may be beyond repair.

@@ -185,6 +185,7 @@ final class Repairer {
     laggingIds.addAll(
         pinned.findPendingCopyTargets(
             new HostSeparation(snapshot.getPlacement(), inventory.hostsByNode())));
+    laggingIds.addAll(pinned.findUnverifiedWorkers(snapshot.getPlacement(), workers));
     reportProgress(round, workers, inventory, laggingIds);
     return new PlannedRepairs(snapshot.getPlacement().epoch(), repairs, loadIds);
   }
