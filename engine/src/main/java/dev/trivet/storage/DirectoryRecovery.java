@@ -41,8 +41,8 @@ record DirectoryRecovery(StripedFile file, IoAccount account) {
   }
 
   /**
-   * Undoes the damage of one byte in the directory or the trailer. Wider damage can pass for that by
-   * chance, so every entry must then match its checksum, and the buckets must ascend.
+   * Undoes the damage of one byte in the directory or the trailer. Wider damage can pass for that
+   * by chance, so every entry must then match its checksum, and the buckets must ascend.
    */
   private List<Section> readCorrectedSections() {
     long size = file.readSize();
@@ -75,7 +75,6 @@ record DirectoryRecovery(StripedFile file, IoAccount account) {
             corrections.add(candidate.clone());
           }
         }
-        Thread.yield();
       }
     }
     return corrections;
@@ -84,7 +83,8 @@ record DirectoryRecovery(StripedFile file, IoAccount account) {
   private static boolean isIntact(byte[] suffix) {
     int start = findDirectoryStart(suffix);
     int checksumIndex = suffix.length - UNCHECKED_BYTES;
-    return SectionDirectory.isTrailer(suffix, suffix.length - TRAILER_BYTES, CORRECTED_FORMAT_VERSION)
+    return SectionDirectory.isTrailer(
+            suffix, suffix.length - TRAILER_BYTES, CORRECTED_FORMAT_VERSION)
         && Checksums.compute(suffix, start, checksumIndex - start)
             == new ByteInput(suffix, checksumIndex).readInt();
   }

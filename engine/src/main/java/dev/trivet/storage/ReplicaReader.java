@@ -88,6 +88,10 @@ final class ReplicaReader {
         ReadSlices.class, call -> Reply.ofPayload(serveSlices(call.request(), call.account())));
   }
 
+  String getNodeId() {
+    return transport.getNodeId();
+  }
+
   RemoteSection readIndex(SectionLocation location, IoAccount account) {
     return readFromAnyNode(
         location,
@@ -189,8 +193,13 @@ final class ReplicaReader {
       if (store.findSection(location.loadId(), location.bucket()) == null) {
         new DirectoryRecovery(file, account)
             .findSection(location.bucket())
-            .or(() -> DiskSet.tryRead(() -> readIndex(location, account).index())
-                .flatMap(index -> new SectionEntrySearch(file, account).findSection(location.bucket(), index)))
+            .or(
+                () ->
+                    DiskSet.tryRead(() -> readIndex(location, account).index())
+                        .flatMap(
+                            index ->
+                                new SectionEntrySearch(file, account)
+                                    .findSection(location.bucket(), index)))
             .ifPresent(store::addSuspectSection);
       }
     }

@@ -63,6 +63,11 @@ final class SectionCopier {
 
   /** Copies sections into new files, in place of any that this worker has. */
   void writeFiles(long loadId, List<SectionSource> sources) {
+    // A worker is its own source only in a rewrite, or if its damaged copy may be needed.
+    boolean isRefill =
+        !store.listRetainedFiles(loadId).isEmpty()
+            && sources.stream()
+                .noneMatch(source -> source.nodeIds().contains(replicas.getNodeId()));
     for (List<CopiedSection> sections :
         Groups.cutByWeight(
             readIndexes(loadId, sources), CopiedSection::bytes, sizing.getDataFileBytes())) {
@@ -72,7 +77,7 @@ final class SectionCopier {
           Math.min(bytes, sizing.getColumnBufferBytes() + fetchedBytes),
           () ->
               store.writeFile(
-                  loadId, account, file -> writeSections(sections, fetchedBytes, file)));
+                  loadId, isRefill, account, file -> writeSections(sections, fetchedBytes, file)));
     }
   }
 
@@ -89,7 +94,8 @@ final class SectionCopier {
   }
 
   private CopiedSection readIndex(long loadId, SectionSource source) {
-    SectionLocation location = new SectionLocation("the data", loadId, source.bucket(), source.nodeIds());
+    SectionLocation location =
+        new SectionLocation("the data", loadId, source.bucket(), source.nodeIds());
     RemoteSection remote;
     try {
       remote = replicas.readIndex(location, account);

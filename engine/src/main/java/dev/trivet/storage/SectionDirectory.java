@@ -1,8 +1,5 @@
 package dev.trivet.storage;
 
-import java.util.function.LongSupplier;
-import java.util.HashSet;
-import java.util.Arrays;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -10,18 +7,21 @@ import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.IoAccount;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
  * The end of a data file: an entry for each section, a directory of the entries, and a trailer. An
  * entry has the section's index and the offset of each chunk. Entries are read one at a time, so
- * their total size has no limit. From version 3, the directory starts with the id of the load,
- * and the file has all three parts twice. The first set is the backup for {@link DirectoryRecovery}.
+ * their total size has no limit. From version 3, the directory starts with the id of the load, and
+ * the file has all three parts twice. The first set is the backup for {@link DirectoryRecovery}.
  *
  * <p>The trailer keeps its layout in every version: the directory's length, the format version, the
  * key hash version, a checksum of those three and the directory, and a magic number.
@@ -52,8 +52,12 @@ final class SectionDirectory {
     this(file, account, file::readSize, new byte[0]);
   }
 
-  /** The trailer ends at {@code readEnd}, and {@code correctedSuffix} replaces the bytes up to there. */
-  SectionDirectory(StripedFile file, IoAccount account, LongSupplier readEnd, byte[] correctedSuffix) {
+  /**
+   * The trailer ends at {@code readEnd}, and {@code correctedSuffix} replaces the bytes up to
+   * there.
+   */
+  SectionDirectory(
+      StripedFile file, IoAccount account, LongSupplier readEnd, byte[] correctedSuffix) {
     this.file = file;
     this.account = account;
     this.readEnd = readEnd;
@@ -66,7 +70,9 @@ final class SectionDirectory {
     writeCopy(sections, writer);
   }
 
-  /** Returns whether the fixed fields of a trailer of {@code formatVersion} follow {@code index}. */
+  /**
+   * Returns whether the fixed fields of a trailer of {@code formatVersion} follow {@code index}.
+   */
   static boolean isTrailer(byte[] data, int index, int formatVersion) {
     ByteInput input = new ByteInput(data, index + Integer.BYTES);
     boolean hasVersions = input.readInt() == formatVersion && input.readInt() == KeyHasher.VERSION;
@@ -263,7 +269,8 @@ final class SectionDirectory {
   }
 
   private byte[] readBytes(long start, int length) {
-    long suffixStart = correctedSuffix.length == 0 ? Long.MAX_VALUE : readEnd.getAsLong() - correctedSuffix.length;
+    long suffixStart =
+        correctedSuffix.length == 0 ? Long.MAX_VALUE : readEnd.getAsLong() - correctedSuffix.length;
     if (start >= suffixStart) {
       int index = (int) (start - suffixStart);
       return Arrays.copyOfRange(correctedSuffix, index, index + length + ByteInput.PADDING_BYTES);

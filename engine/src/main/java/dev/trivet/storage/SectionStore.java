@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
+import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StorageMessages.SectionSummary;
@@ -254,9 +255,21 @@ final class SectionStore {
    * more than once if a disk fails.
    */
   void writeFile(long loadId, IoAccount account, Consumer<SectionFileWriter> contents) {
+    writeFile(loadId, false, account, contents);
+  }
+
+  /**
+   * Like the other {@code writeFile}.
+   *
+   * @param isRefill whether the file restores sections that other workers have intact, so that it
+   *     may use a disk which has lost its files
+   */
+  void writeFile(
+      long loadId, boolean isRefill, IoAccount account, Consumer<SectionFileWriter> contents) {
     List<Section> sections =
         disks.writeWithFailover(
-            targets -> {
+            usableDisks -> {
+              List<Disk> targets = isRefill ? usableDisks : excludeEmptiedDisks(usableDisks);
               long fileId = lastFileId.incrementAndGet();
               IntFunction<StripedFileWriter> createWriter =
                   stripeBytes ->
@@ -274,6 +287,23 @@ final class SectionStore {
       unusedFiles = removeUnusedFiles(loadId, load);
     }
     unusedFiles.forEach(StripedFile::delete);
+  }
+
+  /**
+   * A directory that lacks its part of a retained file may be the mount point of an absent disk,
+   * which will hide what is written now. Returns the other {@code candidates}, if there are any.
+   */
+  private synchronized List<Disk> excludeEmptiedDisks(List<Disk> candidates) {
+    List<Disk> remaining = new ArrayList<>(candidates);
+    for (LoadFiles load : loads.values()) {
+      for (long fileId : load.retainedFileIds) {
+        StripedFile file = Objects.requireNonNull(load.files.get(fileId));
+        if (file.parts().size() < file.partCount() && !settledFileIds.contains(fileId)) {
+          remaining.retainAll(file.parts().values());
+        }
+      }
+    }
+    return remaining.isEmpty() ? candidates : remaining;
   }
 
   /** Describes those of {@code buckets} that have a section. */

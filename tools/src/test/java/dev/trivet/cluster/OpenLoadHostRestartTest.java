@@ -1,16 +1,15 @@
 package dev.trivet.cluster;
 
-import dev.trivet.catalog.LoadRecord;
-import dev.trivet.columnar.TrivetException;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.io.Transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.NodeRates;
+import dev.trivet.io.Transport;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeState;

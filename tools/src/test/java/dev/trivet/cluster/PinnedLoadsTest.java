@@ -1,10 +1,10 @@
 package dev.trivet.cluster;
 
-import dev.trivet.coordinator.membership.Membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.coordinator.transaction.Transactions;
@@ -174,7 +174,13 @@ class PinnedLoadsTest extends LoadFixture {
       cluster.getWorkerIds().forEach(cluster::startNode);
       InProcessCluster.waitUntil(
           "both workers are up, and have each other's address",
-          () -> membership.getUpWorkers().size() == 2 && cluster.getWorkerIds().stream().allMatch(id -> cluster.getWorkerIds().stream().allMatch(cluster.getNode(id).getTransport()::hasAddress)));
+          () ->
+              membership.getUpWorkers().size() == 2
+                  && cluster.getWorkerIds().stream()
+                      .allMatch(
+                          id ->
+                              cluster.getWorkerIds().stream()
+                                  .allMatch(cluster.getNode(id).getTransport()::hasAddress)));
 
       client.execute("SAVEPOINT before_error");
       client.assertError(SUM_QUERY, "72000", "no replica of table \"t\"", "worker-0", "worker-1");

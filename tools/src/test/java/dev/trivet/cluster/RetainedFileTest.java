@@ -1,18 +1,18 @@
 package dev.trivet.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Maintenance uses, and then deletes, the files that a restarted worker cannot open. */
@@ -64,7 +64,8 @@ class RetainedFileTest extends LoadFixture {
   /** The damage covers the magic number, the directory's end, or the directory and some entries. */
   @ParameterizedTest
   @CsvSource({"1, false", "21, true", "600, false"})
-  void repairRestoresALoadAfterBothDirectoriesAreDamaged(int damagedBytes, boolean isTruncated) throws IOException {
+  void repairRestoresALoadAfterBothDirectoriesAreDamaged(int damagedBytes, boolean isTruncated)
+      throws IOException {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     commitLoad(0);
     cluster.getWorkerIds().forEach(cluster::killNode);
@@ -73,12 +74,14 @@ class RetainedFileTest extends LoadFixture {
       files.add(listFiles(workerId, DATA_FILE_PATTERN).getFirst());
       byte[] bytes = Files.readAllBytes(files.getLast());
       byte[] truncated = Arrays.copyOf(bytes, bytes.length - damagedBytes);
-      Files.write(files.getLast(), isTruncated ? truncated : Arrays.copyOf(truncated, bytes.length));
+      Files.write(
+          files.getLast(), isTruncated ? truncated : Arrays.copyOf(truncated, bytes.length));
     }
     cluster.getWorkerIds().forEach(cluster::startNode);
     cluster.waitUntilReady();
 
-    InProcessCluster.waitUntil("the damaged files are deleted", () -> files.stream().allMatch(Files::notExists));
+    InProcessCluster.waitUntil(
+        "the damaged files are deleted", () -> files.stream().allMatch(Files::notExists));
     assertLoads(0);
   }
 

@@ -15,15 +15,16 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Damages the directories of data files that earlier releases wrote. */
 class OldFormatRecoveryTest {
   private static final Path STORED_CLUSTERS = Path.of("src/test/stored-clusters");
-  private static final String FORMAT_1_FILE = "format-1/worker-1/disk-0/loads/547-1799341458695012-0of1.data";
-  private static final String FORMAT_2_FILE = "format-4/worker-0/disk-0/loads/4911234898712480850-1799412499867029-0of2.data";
+  private static final String FORMAT_1_FILE =
+      "format-1/worker-1/disk-0/loads/544-1799341458695011-0of1.data";
+  private static final String FORMAT_2_FILE =
+      "format-4/worker-0/disk-0/loads/4911234898712480850-1799412499867029-0of2.data";
 
   /** The trailer and several records of the directory. */
   private static final int SUFFIX_BYTES = 60;
@@ -58,7 +59,9 @@ class OldFormatRecoveryTest {
     copyFile(FORMAT_2_FILE);
     truncateFile();
     ExpectedFailure.assertBugShows(
-        6, "recovered section", () -> assertThat(recoverLastSection()).as("recovered section").isPresent());
+        6,
+        "recovered section",
+        () -> assertThat(recoverLastSection()).as("recovered section").isPresent());
   }
 
   @Test
@@ -66,20 +69,24 @@ class OldFormatRecoveryTest {
     copyFile(FORMAT_1_FILE);
     truncateFile();
     Sizing sizing = new Sizing(48 << 20, 1);
-    SectionStore store = new SectionStore(new DiskSet(List.of(disk), sizing), new StorageMemory(sizing, _ -> true));
+    SectionStore store =
+        new SectionStore(new DiskSet(List.of(disk), sizing), new StorageMemory(sizing, _ -> true));
     RetainedBlockReader reader = new RetainedBlockReader(store, sizing.getColumnBufferBytes());
     for (Section section : sections) {
       ChunkIndex chunk = section.index().readRowGroups().getFirst().getChunk(0);
       SliceAddress header = new SliceAddress(0, 0, new int[] {ChunkIndex.HEADER_BLOCK});
       int start = (int) section.getChunkOffset(0, 0);
-      assertThat(reader.readSlice(file.loadId(), section.bucket(), section.index(), header, account))
+      assertThat(
+              reader.readSlice(file.loadId(), section.bucket(), section.index(), header, account))
           .startsWith(Arrays.copyOfRange(originalBytes, start, start + chunk.getBlockLength(0)));
     }
   }
 
   private void copyFile(String name) throws IOException {
     Path source = STORED_CLUSTERS.resolve(name);
-    path = Files.createDirectories(directory.resolve(StripedFile.DIRECTORY)).resolve(source.getFileName());
+    path =
+        Files.createDirectories(directory.resolve(StripedFile.DIRECTORY))
+            .resolve(source.getFileName());
     originalBytes = Files.readAllBytes(Files.copy(source, path));
     disk = new Disk(directory, Clock.getSystemClock(), TokenBucket.UNLIMITED, 0);
     file = new FileRecovery(List.of(disk)).findFiles().iterator().next();

@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.maintenance;
 
-import java.util.function.Predicate;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +139,9 @@ final class Collector {
       abandonedIds.addAll(activity.abandonedLoadIds);
       pinned.addAll(coordinatorId, activity.pinnedLoads);
       if (activity.leases.equals(Summary.UNKNOWN)
-          && runningIds.stream().map(current.runningLoads()::get).anyMatch(Predicate.not(LoadRecord::compaction))) {
+          && runningIds.stream()
+              .map(current.runningLoads()::get)
+              .anyMatch(Predicate.not(LoadRecord::compaction))) {
         pinned.silentIds().add(coordinatorId);
       }
     }

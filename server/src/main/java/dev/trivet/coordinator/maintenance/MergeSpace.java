@@ -1,8 +1,8 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.HiddenColumn;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
+import dev.trivet.storage.HiddenColumn;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StoredLoad;
 import java.util.HashMap;
@@ -58,12 +58,15 @@ final class MergeSpace {
     Placement placement = snapshot.getPlacement();
     long[] bucketBytes = new long[placement.getBucketCount()];
     // Each hidden column tells a row's source from the others, which no source had to store.
-    double hiddenBytesPerRow = HiddenColumn.STORED_COUNT * Math.log(sources.size()) / Math.log(1 << Byte.SIZE);
+    double hiddenBytesPerRow =
+        HiddenColumn.STORED_COUNT * Math.log(sources.size()) / Math.log(1 << Byte.SIZE);
     for (StoredLoad load : sources) {
       int childCount =
           bucketBytes.length / snapshot.getState().getReplicaMap(load).getBucketCount();
       double liveFraction = (double) load.getLiveRowCount() / load.rowCount();
-      double sizeRatio = liveFraction * (1 + hiddenBytesPerRow * load.rowCount() / Math.max(1, load.storedBytes()));
+      double sizeRatio =
+          liveFraction
+              * (1 + hiddenBytesPerRow * load.rowCount() / Math.max(1, load.storedBytes()));
       sizeRatios.put(load.loadId(), sizeRatio);
       long childBytes = (long) (sizeRatio * load.getSectionBytes() / childCount);
       for (int bucket = 0; bucket < bucketBytes.length; bucket++) {

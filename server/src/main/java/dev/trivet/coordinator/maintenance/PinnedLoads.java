@@ -1,15 +1,15 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.catalog.Placement;
-import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.node.NodeState;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.SnapshotLeases;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
 import dev.trivet.coordinator.transaction.LoadReplicas.OpenLoad;
 import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.node.NodeState;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
@@ -36,13 +36,19 @@ record PinnedLoads(
     Set<PinnedLoad> latestLoads,
     Set<Long> unsealedMapIds,
     Map<Long, ReplicaMap> replicaMaps,
-    Set<String> coordinatorIds, Set<String> silentIds) {
+    Set<String> coordinatorIds,
+    Set<String> silentIds) {
   /** A load on the workers of one replica map. */
   record PinnedLoad(long loadId, BucketSet buckets, long replicaMapId, long storedBytes) {}
 
   static PinnedLoads createEmpty() {
     return new PinnedLoads(
-        new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashMap<>(), new HashSet<>(), new HashSet<>());
+        new HashSet<>(),
+        new HashSet<>(),
+        new HashSet<>(),
+        new HashMap<>(),
+        new HashSet<>(),
+        new HashSet<>());
   }
 
   /**

@@ -60,15 +60,18 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
     return new NodeWeights(scanWeights, hashWeights);
   }
 
-  /** Returns the workers whose link and CPU are not far slower than the median. */
+  /**
+   * Returns the workers whose link and CPU are not far slower than the median, or all if each is.
+   */
   public static ClusterResources removeSlowWorkers(ClusterResources resources) {
     double[] link = getRelativeRates(resources, Worker::linkBytesPerSecond);
     double[] cpu = getRelativeRates(resources, Worker::getLaneCores);
-    return resources.withWorkers(
+    List<Worker> fastWorkers =
         IntStream.range(0, link.length)
             .filter(index -> Math.min(link[index], cpu[index]) > MAX_SLOW_RATE_FRACTION)
             .mapToObj(resources.workers()::get)
-            .toList());
+            .toList();
+    return fastWorkers.isEmpty() ? resources : resources.withWorkers(fastWorkers);
   }
 
   /** Returns the median of {@code rate} over the workers. */

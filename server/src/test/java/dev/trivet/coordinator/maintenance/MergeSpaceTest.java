@@ -56,7 +56,8 @@ class MergeSpaceTest {
   @Test
   void narrowRowsNeedSpaceForTheirHiddenColumns() {
     StoredLoad wide = new StoredLoad(1, 100, LOAD.buckets(), 1, LOAD.storedBytes() / 2);
-    StoredLoad narrow = new StoredLoad(1, wide.storedBytes(), LOAD.buckets(), 1, wide.storedBytes());
+    StoredLoad narrow =
+        new StoredLoad(1, wide.storedBytes(), LOAD.buckets(), 1, wide.storedBytes());
     space = createSpace(wide.storedBytes());
     assertThat(tryReserve(narrow, narrow)).isFalse();
     assertThat(tryReserve(wide, wide)).isTrue();
