@@ -6,12 +6,14 @@ import dev.trivet.optimizer.estimate.RowCountCorrection;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Fragment;
+import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,16 +42,46 @@ public record FinishedFragments(
           Map.of(),
           Map.of());
 
-  /** Determines the rows of a set of inputs, also in another graph of the same query. */
-  record JoinedInputs(Set<PlanNode> inputs, Set<Expression> conditions, List<Column> columns) {
+  /**
+   * Determines the rows of a set of inputs, and the meaning of their distribution. Two logical
+   * forms of a query can join the same inputs by different join types and equalities.
+   *
+   * @param keyClasses those of the whole graph, because a distribution names all members of a class
+   */
+  record JoinedInputs(
+      Set<JoinedInput> inputs,
+      Set<Set<Column>> keyClasses,
+      Set<Expression> conditions,
+      List<Column> columns) {
     static JoinedInputs of(JoinGraph graph, long mask, List<Column> columns) {
       return new JoinedInputs(
-          graph.identifyInputs(mask),
+          IntStream.range(0, graph.inputs().size())
+              .filter(index -> JoinGraph.contains(mask, 1L << index))
+              .mapToObj(index -> JoinedInput.of(graph.inputs().get(index)))
+              .collect(Collectors.toSet()),
+          graph.keyClasses().stream()
+              .map(keyClass -> Set.copyOf(keyClass.members()))
+              .collect(Collectors.toSet()),
           graph.conditions().stream()
               .filter(condition -> graph.isEvaluated(condition, mask))
               .map(JoinGraph.Condition::predicate)
               .collect(Collectors.toSet()),
           columns);
+    }
+  }
+
+  /** An input with its dependent join, free of the masks that depend on the graph. */
+  record JoinedInput(
+      PlanNode node, JoinType type, List<Expression> conditions, @Nullable Column mark) {
+    static JoinedInput of(JoinGraph.Input input) {
+      JoinGraph.DependentJoin join = input.dependentJoin();
+      return join == null
+          ? new JoinedInput(input.node(), JoinType.INNER, List.of(), null)
+          : new JoinedInput(
+              input.node(),
+              join.type(),
+              join.conditions().stream().map(JoinGraph.Condition::predicate).toList(),
+              join.mark());
     }
   }
 
