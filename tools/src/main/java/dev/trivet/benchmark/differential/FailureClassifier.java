@@ -13,13 +13,6 @@ record FailureClassifier(ScriptRunner runner, Script script, Comparison comparis
   private static final Pattern ELEMENT_TYPE =
       Pattern.compile("(?<=::)[a-z ]+(\\([0-9,]+\\))?(?=\\[])|real|double precision");
 
-  /** The constructs whose result may not need an operand, or one of its rows. */
-  private static final Pattern LAZY_CONSTRUCT =
-      Pattern.compile(
-          "(?i)\\b(CASE|coalesce|AND|OR|IN|ANY|SOME|ALL|BETWEEN|EXISTS|ROW|count|pg_typeof"
-              + "|FILTER|OVER|HAVING|JOIN|LIMIT|FETCH|VIEW|WITH|WHERE(?! id = \\d+;))\\b"
-              + "|\\( ?SELECT\\b|,.*\\) ?([<=>]|IS\\b)");
-
   private static final String DATA_ERROR_CLASS = "22";
 
   Kind classify(boolean isConstantCall) throws SQLException {
@@ -36,8 +29,8 @@ record FailureClassifier(ScriptRunner runner, Script script, Comparison comparis
     return switch (comparison.kind()) {
       case MISSING_ERROR ->
           expected.startsWith(DATA_ERROR_CLASS)
-              && mayOmitOperand()
-              && isOperandError(expected, listOperands());
+              && isOperandError(
+                  expected, addCasts(new SkippedOperands(runner, script).listExpressions()));
       case UNEXPECTED_ERROR ->
           actual.startsWith(DATA_ERROR_CLASS) && isOperandError(actual, listUnguardedOperands());
       case WRONG_SQLSTATE ->
@@ -54,18 +47,8 @@ record FailureClassifier(ScriptRunner runner, Script script, Comparison comparis
             || isOperandError(sqlState, listOperands()));
   }
 
-  /** Without a lazy construct, only a NULL operand lets a call omit the others. */
-  private boolean mayOmitOperand() throws SQLException {
-    if (LAZY_CONSTRUCT.matcher(script.toString()).find()) {
-      return true;
-    }
-    for (Sql operand : script.listExpressions()) {
-      Script probe = script.createProbe(Sql.of("((%s) IS NULL)::text", operand));
-      if (runner.run(probe).getLast().expected().rows().contains(List.of("true"))) {
-        return true;
-      }
-    }
-    return false;
+  private List<Sql> listOperands() {
+    return addCasts(script.listExpressions());
   }
 
   private List<Sql> listUnguardedOperands() {
@@ -86,9 +69,9 @@ record FailureClassifier(ScriptRunner runner, Script script, Comparison comparis
     return false;
   }
 
-  /** Includes the casts that are not written as operands: to an array's type, and to a float. */
-  private List<Sql> listOperands() {
-    List<Sql> operands = new ArrayList<>(script.listExpressions());
+  /** Adds the casts that are not written as operands: to an array's type, and to a float. */
+  private List<Sql> addCasts(List<Sql> expressions) {
+    List<Sql> operands = new ArrayList<>(expressions);
     ELEMENT_TYPE
         .matcher(script.toString())
         .results()
@@ -96,9 +79,8 @@ record FailureClassifier(ScriptRunner runner, Script script, Comparison comparis
         .distinct()
         .forEach(
             type ->
-                script
-                    .listExpressions()
-                    .forEach(operand -> operands.add(Sql.of("CAST(%s AS " + type + ")", operand))));
+                expressions.forEach(
+                    operand -> operands.add(Sql.of("CAST(%s AS " + type + ")", operand))));
     return operands;
   }
 

@@ -30,6 +30,15 @@ record Script(String zone, Sql body) {
         .flatMap(child -> isExpression(child) ? Stream.of(child) : findOperands(child));
   }
 
+  /** Returns the text of {@code node} with an underscore for each of its operands. */
+  static String formatWithoutOperands(Sql node) {
+    return node.format()
+        .formatted(
+            node.children().stream()
+                .map(child -> isExpression(child) ? "_" : formatWithoutOperands(child))
+                .toArray());
+  }
+
   Script withBody(Sql newBody) {
     return new Script(zone, newBody);
   }
