@@ -11,10 +11,14 @@ volatile. `OR` and `AND` guarded nothing.
 **Fix.** In the plan that runs after an error, the comparison's outer operands are NULL where the guard fails, and each operand
 of `OR` and `AND` is guarded by those before it. `FILTER` guards sort keys too, and a volatile one is computed once and then guards.
 
-A guard that reads a subquery copies its join, so of the earlier operands that have subqueries only the first two guard, or the first six
-if none of those can fail. The rest is open: plans are trees, so each further guard doubles the plan (bug 192).
+A guard that reads a subquery copies its join, so at first only two of the earlier operands that have subqueries guard, or six if none
+of those can fail. If that plan fails too, one with all guards runs. Subqueries that cannot fail then guard in any number: 30 were tried.
 
-**Cost.** Only the plan after an error is slower.
+**Open.** Plans are trees, so each subquery that can fail multiplies the plan (bug 192). Seven `EXISTS` or three nullable `IN` before
+the guarded one stayed within the limit of 5,000 operators, and four `IN` did not. Beyond it the error stays. A complete fix needs plans
+that are graphs, in every rewrite.
 
-**Test.** `deferred_errors.sql`, and the last query of `subquery_chains.sql`. Both scripts pass. `OpenBugsTest` has the rest as an
+**Cost.** Only the plans after an error are slower. A real error in such a statement takes a third run.
+
+**Test.** `deferred_errors.sql`, and the last queries of `subquery_chains.sql` and `fallible_keys.sql`. Both scripts pass. `OpenBugsTest` has the rest as an
 expected failure.

@@ -5,9 +5,17 @@
 **Fixed.** `'###.##'::interval` is zero, because punctuation now separates fields (`conversions.sql`). The guarded key
 of a `LEFT JOIN` is fixed with bug 114.
 
-**Kept.** `sum(real)` adds in double precision and rounds once, so ten times 0.1 is 1 where PostgreSQL gives 1.0000001.
-Rounding at each step could not give PostgreSQL's value either, since the rows are added on many lanes, and it would
-lose far more digits. `OpenBugsTest` shows the difference.
+**No fix is possible.** `sum(real)` adds in double precision and rounds once. PostgreSQL 15 rounds after each row, and so has no one
+value to match:
+
+| Rows | PostgreSQL | And with |
+|---|---|---|
+| 16777216, 1, 1 | 16777216 | the reverse order: 16777218 |
+| Ten times 0.1, in two partitions | 1.0000001 | a partitionwise aggregate: 1, as in Trivet |
+| Two million times 0.1 | 197024.78 | two parallel workers: 201312.53 |
+
+Rounding at each step would give a value that changes with the number of lanes, and is off by a percent where one rounding gives 200000.
+`OpenBugsTest` shows the difference.
 
 **Runs.** Fresh seeds gave bugs 322 to 324 and cases of 115. The [latest run](../docs/differential-testing.md#the-latest-run) precedes the
 fixes of bugs 324, 394 and 395.

@@ -9,7 +9,8 @@
 **Fix.** Such a guard copies only a plan of up to 100 operators. If the statement is still too large, it is bound without the guards of
 join keys, `OR` and `AND`, which 259d100 did not have either.
 
-**Cost.** In such large statements, those operands can again raise errors on rows that the result does not need.
+**Cost.** If such a plan fails, one with all guards runs (bug 72). Where that is too large, those operands can again raise errors on
+rows that the result does not need.
 
 **Test.** The last two queries of `subquery_operands.sql`, which are the script's. Both give 54001 with cf99ebd4 reverted. They replace
 two queries that passed without the fix. The script passes.

@@ -6,10 +6,9 @@
 
 **Cause.** Each subquery would guard its own copy of the CTE. Two copies of a non-repeatable CTE gave wrong rows (bug 19), so it ran once, without a guard.
 
-**Fix.** `SharedInputGuards` gives the one evaluation the union of all subqueries' domains. A domain that depends on an earlier use is
-computed as if the CTE were empty. That is exact unless the earlier use is needed, and then the CTE runs anyway.
+**Fix.** The CTE is left out until a run shows that a row needs it (bug 395). The first fix gave its one evaluation the union of all
+subqueries' domains, which failed where a domain depends on the CTE.
 
-**Cost.** The plan after an error computes the domains once more. The CTE stays unguarded if a domain has over 100 operators (bug 72),
-or reads the CTE and can itself fail or is not repeatable.
+**Cost.** After an error, one more run for each such CTE that is needed.
 
 **Test.** `unneeded_ctes.sql`, which fails without the fix.

@@ -6,9 +6,7 @@
 
 **Cause.** The fix of bug 271 bound the whole window at the position of `w`.
 
-**Fix.** The keys of all `WINDOW` definitions, used or not, are bound first, and then the calls in written order. `LIMIT` and `OFFSET`
-still follow the windows, so a parameter that both use can get another numeric type than PostgreSQL's `bigint`.
+**Fix.** `OFFSET` and then `LIMIT` are bound first, then all `WINDOW` definitions with their frames, used or not, and then the calls in
+written order. The first fix left out `OFFSET`, `LIMIT` and the frames, so a parameter that they shared with a window was `numeric`, not `bigint`.
 
-**Test.** The last part of `parameter_types.sql`, which fails without the fix.
-
-`LimitParameterTypeTest` shows the remaining case, as an expected failure.
+**Test.** The last two parts of `parameter_types.sql`. Each statement gave other rows without its fix.

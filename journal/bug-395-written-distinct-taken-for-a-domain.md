@@ -1,13 +1,17 @@
-# Bug 395 (partly open): an unneeded CTE in a join was evaluated
+# Bug 395: an unneeded CTE was evaluated
 
 **Found by** a tester of the SQL fixes (a model).
 
-**Symptom.** A non-repeatable CTE of two untaken branches raised 22012 if one joined it to a `SELECT DISTINCT`. 259d100 answered.
+**Symptom.** A non-repeatable CTE of two untaken branches raised 22012 if one joined it to a `SELECT DISTINCT`, if a condition that can
+fail read it, or if CTEs read each other. 259d100 answered.
 
-**Cause.** The fix of bug 193 recognizes a domain by its form, and took the `DISTINCT` for one.
+**Cause.** The first fix of bug 193 guarded the CTE by the domains of its uses, recognized by their form. It took the `DISTINCT` for one,
+and gave up on a domain that needs the CTE itself. No single plan can cover two CTEs of which each decides whether the other is needed.
 
-**Fix.** A use is needed only if all such inputs around it have a row.
+**Fix.** `LazySharedInputs` replaces that guard. Each use is first a plan that raises an internal error if a row needs it.
+`GuardedRetry` then runs the statement again, with one evaluation of that CTE.
 
-**Open.** The CTE still runs if a condition reads it and can fail. The tester also saw 22012 in 11 of 230 generated queries that PostgreSQL and 259d100 answer, with CTEs that read each other or conditions that read the CTE. Those were not reduced.
+**Cost.** After an error, one more run for each such CTE that is needed.
 
-**Test.** The last query of `unneeded_ctes.sql`. `UnneededRowErrorsTest` has such a condition as an expected failure.
+**Test.** The last five queries of `unneeded_ctes.sql`. Of 400 generated queries, 11 that PostgreSQL answers raised 22012 before the fix,
+and none after it.

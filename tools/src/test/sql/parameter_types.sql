@@ -57,5 +57,17 @@ PREPARE unused_window AS SELECT rank() OVER (ORDER BY day - $1::date, sold_at >=
 EXECUTE unused_window ('2024-01-05 12:00');
 --> 1
 --> 2
+-- OFFSET precedes LIMIT, and both precede the windows, of which the named ones come first with their frames.
+PREPARE limited_ranks AS SELECT rank() OVER (ORDER BY 0.0 * $1, i / $1) FROM generate_series(2, 3) i ORDER BY 1 LIMIT $1;
+EXECUTE limited_ranks (2);
+--> 1
+--> 1
+PREPARE offset_first AS SELECT i FROM generate_series(1, 9) i ORDER BY 1 LIMIT 0.0 * $1 + 3 / $1 OFFSET $1;
+EXECUTE offset_first (2);
+--> 3
+PREPARE named_frame AS SELECT rank() OVER (ORDER BY 0.0 * $1, i / $1), count(*) OVER w FROM generate_series(2, 3) i WINDOW w AS (ORDER BY i ROWS $1 PRECEDING);
+EXECUTE named_frame (2);
+--> 1|1
+--> 1|2
 DEALLOCATE ALL;
 DROP TABLE timed_sales;

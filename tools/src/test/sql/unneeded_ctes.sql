@@ -63,4 +63,26 @@ SELECT id, CASE WHEN id < 0 THEN (SELECT max(1 / quantity) FROM cte_items) WHEN 
 WITH total AS (SELECT id, sum(weight / quantity) AS ratio FROM cte_items GROUP BY id)
 SELECT count(CASE WHEN id < 0 THEN (SELECT max(ratio) FROM total) WHEN id > 9 THEN (SELECT min(ratio) FROM total JOIN (SELECT DISTINCT id FROM cte_items) d USING (id)) END) FROM cte_items;
 --> 0
+-- A condition that reads the CTE can fail.
+WITH total AS (SELECT sum(weight / quantity) AS ratio FROM cte_items)
+SELECT count(CASE WHEN id < 0 THEN CASE WHEN 1 / (SELECT ratio FROM total) > 0 THEN (SELECT -ratio FROM total) END END) FROM cte_items;
+--> 0
+-- A needed CTE has an unneeded use of another, and decides about a further one.
+WITH total AS (SELECT sum(weight / quantity) AS ratio FROM cte_items),
+  top AS (SELECT CASE WHEN id < 0 THEN (SELECT ratio FROM total) ELSE id END AS v FROM cte_items ORDER BY id LIMIT 3)
+SELECT sum(CASE WHEN id < 3 THEN 0 WHEN (SELECT max(v) FROM top) > 3 THEN (SELECT ratio FROM total) ELSE (SELECT sum(v) FROM top) END) FROM cte_items;
+--> 12
+-- A CTE is needed even if none of its values is.
+WITH top AS (SELECT id / id AS v FROM cte_items ORDER BY id LIMIT 3)
+SELECT id, CASE WHEN id < 0 THEN (SELECT max(1 / quantity) FROM cte_items) WHEN id = 1 THEN (SELECT count(*) FROM cte_items LEFT JOIN top ON v = id) WHEN id > 9 THEN (SELECT max(v) FROM top) END FROM cte_items;
+--> 1|6
+--> 2|NULL
+--> 3|NULL
+--> 4|NULL
+WITH top AS (SELECT id / id AS v FROM cte_items WHERE id + 1 > 9 LIMIT 3)
+SELECT id, CASE WHEN id < 0 THEN (SELECT max(1 / quantity) > 0 FROM cte_items) WHEN id = 1 THEN EXISTS (SELECT FROM top) WHEN id > 9 THEN id IN (SELECT v FROM top) END FROM cte_items;
+--> 1|f
+--> 2|NULL
+--> 3|NULL
+--> 4|NULL
 DROP TABLE cte_items;

@@ -39,6 +39,12 @@ public final class ErrorCalls {
         value);
   }
 
+  /** Returns a predicate that raises {@code error} on every row. */
+  public static Expression createFailingPredicate(TrivetException error) {
+    Expression text = Expression.Constant.ofString(DataType.TEXT, encodeError(error));
+    return new Call(RAISE_FUNCTION, List.of(text), DataType.BOOLEAN);
+  }
+
   /**
    * Returns {@code fallback} where {@code value}, which is not volatile, raises a data exception.
    */

@@ -76,7 +76,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     if (new SchemaCommands(context).skipsExisting(create.table(), create.ifNotExists())) {
       return Result.ofTag("CREATE TABLE AS");
     }
-    BoundQuery query = context.createBinder().bindStoredQuery(create.query());
+    BoundQuery query = context.createBinder().bindStoredQuery(create);
     TableDefinition definition = TableDefinitions.define(create, query);
     Table table = transaction.createTable(definition.name(), definition.layout());
     return finishLoad("SELECT " + loadQuery(transaction, table, query, UnaryOperator.identity()));

@@ -24,15 +24,11 @@ import dev.trivet.sql.binder.BoundQuery;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The statements that run a query and return its rows or its plan. */
 record QueryCommands(StatementContext context, QueryRecord record) {
-  /** The SQLSTATE classes of cardinality violations and data exceptions. */
-  private static final String VALUE_ERROR_CODES = "2[12]...";
-
   static List<ResultColumn> getColumns(BoundQuery query) {
     return IntStream.range(0, query.names().size())
         .mapToObj(
@@ -146,26 +142,12 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     try {
       return runRequest(context, createRequest(query, load));
     } catch (TrivetException error) {
-      if (query.guardedQuery() == null
-          || !error.getSqlState().getCode().matches(VALUE_ERROR_CODES)) {
+      if (query.guardedQuery() == null) {
         throw error;
       }
-      return runRequest(context, createRequest(bindGuarded(query.guardedQuery(), error), load));
-    }
-  }
-
-  private static BoundQuery bindGuarded(
-      Supplier<BoundQuery> guardedQuery, TrivetException valueError) {
-    try {
-      return guardedQuery.get();
-    } catch (TrivetException error) {
-      if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX) {
-        throw error;
-      }
-      throw new TrivetException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "cannot determine whether the result needs the row that raised \"%s\": %s"
-              .formatted(valueError.getMessage(), error.getMessage()));
+      return query
+          .guardedQuery()
+          .runAfterError(error, guarded -> runRequest(context, createRequest(guarded, load)));
     }
   }
 
@@ -174,8 +156,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     return switch (explain.statement()) {
       case Statement.Select select -> binder.bindQuery(select.query());
       case Statement.Insert insert when !explain.analyze() -> binder.bindInsert(insert).query();
-      case Statement.CreateTableAs create when !explain.analyze() ->
-          binder.bindStoredQuery(create.query());
+      case Statement.CreateTableAs create when !explain.analyze() -> binder.bindStoredQuery(create);
       default ->
           throw new TrivetException(
               SqlState.FEATURE_NOT_SUPPORTED,

@@ -6,11 +6,11 @@ import org.junit.jupiter.api.Test;
 
 class ConstantBranchScaleTest extends SqlClientTestBase {
   @Test
-  void createdColumnHasTheScaleOfASubqueryInAConstantBranch() throws SQLException {
+  void createdColumnHasTheScaleOfAConstantBranchBehindALimit() throws SQLException {
     client.execute(
         """
-        CREATE TABLE branch_scales AS SELECT
-          CASE WHEN 'a' NOT LIKE 'b' THEN (SELECT 2::decimal(5,0)) ELSE 10000000000000000000 END AS v
+        CREATE TABLE branch_scales AS SELECT * FROM
+          (SELECT CASE WHEN true THEN 2::decimal(5,0) ELSE 1 END AS v LIMIT 1) s
         """);
     client.execute("INSERT INTO branch_scales VALUES (2.5)");
 

@@ -48,6 +48,7 @@ public sealed interface Statement {
       boolean ifNotExists,
       List<String> columnNames,
       Query query,
+      boolean withData,
       Placement placement)
       implements Statement {}
 

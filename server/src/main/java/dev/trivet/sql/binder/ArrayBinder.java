@@ -87,7 +87,8 @@ final class ArrayBinder {
       }
     }
     Expression value = Parameters.replaceWithNulls(expressions.bind(array));
-    if (!(expressions.resolveUntyped(value) instanceof Constant text && text.type().isString())) {
+    if (!(expressions.resolveUntyped(typing.foldMarkers(value)) instanceof Constant text
+        && text.type().isString())) {
       throw SqlException.unsupported(
           "an array that is not a constant or ARRAY[...]", array.position());
     }

@@ -53,7 +53,12 @@ final class BindContext {
     this.snapshot = snapshot;
     this.session = session;
     this.parameters = parameters;
-    this.typing = new Typing(session.getTimeZone(), parameters, writtenForms);
+    this.typing = new Typing(session.getTimeZone(), parameters, writtenForms, plans);
+  }
+
+  /** Returns the context for another binding of the same statement. */
+  BindContext createRebinding(boolean guardsSubqueries) {
+    return new BindContext(snapshot, session, parameters, guardsSubqueries);
   }
 
   CatalogSnapshot getSnapshot() {

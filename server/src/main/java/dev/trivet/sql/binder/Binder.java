@@ -4,8 +4,6 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -16,9 +14,7 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.planner.ErrorDeferral;
 import dev.trivet.sql.planner.PlanBuilder;
-import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
-import dev.trivet.sql.planner.SharedInputGuards;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +28,7 @@ public final class Binder {
     this(new BindContext(snapshot, session, parameters, false));
   }
 
-  private Binder(BindContext context) {
+  Binder(BindContext context) {
     this.context = context;
   }
 
@@ -47,12 +43,27 @@ public final class Binder {
   }
 
   /** Binds the query of CREATE TABLE AS, whose result columns have their declared types. */
-  public BoundQuery bindStoredQuery(Query query) {
+  public BoundQuery bindStoredQuery(Statement.CreateTableAs create) {
+    Query query = create.query();
     BoundQuery bound = bindQuery(query);
-    return castResults(
-        query,
-        bound,
-        DeclaredTypes.deriveFoldedTypes(bound.root(), bound.resultColumns(), context.getTyping()));
+    return castResults(query, bound, deriveStoredTypes(create, bound));
+  }
+
+  /** PostgreSQL folds constants only if it runs the query. */
+  private List<DataType> deriveStoredTypes(Statement.CreateTableAs create, BoundQuery bound) {
+    BindContext binding = context;
+    Relation rows = Relation.of(bound.root(), bound.resultColumns(), bound.names());
+    if (context.getTyping().hasConditional()) {
+      binding = context.createRebinding(false);
+      binding.getTyping().enableFoldingMarkers();
+      rows = new QueryBinder(binding).bindQuery(create.query(), Scope.EMPTY);
+    }
+    // This also refuses the types that no column can have.
+    List<DataType> foldedTypes =
+        DeclaredTypes.deriveFoldedTypes(rows.plan(), rows.columns(), binding.getTyping());
+    return create.withData()
+        ? foldedTypes
+        : DeclaredTypes.deriveTypes(rows.plan(), rows.columns(), binding.getTyping());
   }
 
   private BoundQuery castResults(Query query, BoundQuery bound, List<DataType> types) {
@@ -133,53 +144,13 @@ public final class Binder {
   private PlanNode finishPlan(Relation relation) {
     PlanProperties.checkDepth(relation.plan());
     return context.getPlans().isGuarded()
-        ? ErrorDeferral.deferErrors(
-            context.getPlans(),
-            new SharedInputGuards(context.getPlans()).addGuards(relation.plan()))
+        ? ErrorDeferral.deferErrors(context.getPlans(), relation.plan())
         : relation.plan();
-  }
-
-  /** Omits the guards of operands if they make the plan too large. */
-  private BoundQuery bindGuardedWithinLimits(Function<Binder, BoundQuery> bindStatement) {
-    try {
-      return bindGuarded(bindStatement);
-    } catch (TrivetException error) {
-      if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX) {
-        throw error;
-      }
-      return bindGuarded(
-          guarded -> {
-            guarded.context.getPlans().disableOperandGuards();
-            return bindStatement.apply(guarded);
-          });
-    }
-  }
-
-  /** Only the complete plan shows whether a subquery has the only uses of a shared input. */
-  private BoundQuery bindGuarded(Function<Binder, BoundQuery> bindStatement) {
-    Binder first = createGuardedBinder();
-    BoundQuery query = bindStatement.apply(first);
-    if (!first.context.getPlans().hasSplitSharedInput(query.root())) {
-      return query;
-    }
-    Binder second = createGuardedBinder();
-    second.context.getPlans().disableSharedInputGuards();
-    return bindStatement.apply(second);
-  }
-
-  private Binder createGuardedBinder() {
-    return new Binder(
-        new BindContext(
-            context.getSnapshot(), context.getSession(), context.getParameters(), true));
   }
 
   private BoundQuery createBoundQuery(
       PlanNode root, Relation relation, Function<Binder, BoundQuery> bindStatement) {
     PlanProperties.checkDepth(root);
-    PlanContext plans = context.getPlans();
-    boolean hasGuardedPlan =
-        !plans.isGuarded()
-            && (plans.hasUnguardedSubquery() || ErrorDeferral.isApplicable(relation.plan()));
     return new BoundQuery(
         root,
         relation.columns(),
@@ -187,6 +158,10 @@ public final class Binder {
         relation.names(),
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationNames()),
-        hasGuardedPlan ? () -> bindGuardedWithinLimits(bindStatement) : null);
+        !context.getPlans().isGuarded()
+                && (context.getPlans().hasUnguardedSubquery()
+                    || ErrorDeferral.isApplicable(relation.plan()))
+            ? new GuardedRetry(context, bindStatement)
+            : null);
   }
 }

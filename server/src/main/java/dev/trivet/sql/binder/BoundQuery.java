@@ -6,7 +6,6 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param names the client's name for each result column
  * @param relationNames the tables and views that the text names directly, on which a view depends
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
- *     needs, binds a slower plan in which it cannot
+ *     needs, runs slower plans in which it cannot
  */
 public record BoundQuery(
     PlanNode root,
@@ -27,4 +26,4 @@ public record BoundQuery(
     List<String> names,
     ColumnAllocator allocator,
     Set<String> relationNames,
-    @Nullable Supplier<BoundQuery> guardedQuery) {}
+    @Nullable GuardedRetry guardedQuery) {}

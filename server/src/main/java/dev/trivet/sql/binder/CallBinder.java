@@ -158,6 +158,7 @@ final class CallBinder {
     return new SessionFunctions(context, expressions)
         .bind(name, arguments, position)
         .or(() -> new CatalogFunctions(context).bindCall(name, arguments))
+        .map(context.getTyping()::markUnfolded)
         .orElseGet(() -> Expressions.checkSize(context.getTyping().resolveCall(name, arguments)));
   }
 

@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 
 /** Binds operators and predicates. A scalar operand is treated as a row of one field. */
 final class ComparisonBinder {
-  private static final Map<String, String> NEGATED_OPERATORS =
+  static final Map<String, String> NEGATED_OPERATORS =
       Map.of("=", "<>", "<>", "=", "<", ">=", "<=", ">", ">", "<=", ">=", "<");
 
   private final BindContext context;

@@ -3,11 +3,12 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,6 +28,8 @@ final class DeclaredTypes {
   private final Typing typing;
   private final boolean foldsConditionals;
   private final Map<Column, DataType> columnTypes = new HashMap<>();
+  private final Map<Column, DataType> unfoldedTypes = new HashMap<>();
+  private final Map<Column, Constant> foldedValues = new HashMap<>();
 
   private DeclaredTypes(Typing typing, boolean foldsConditionals) {
     this.typing = typing;
@@ -42,7 +45,16 @@ final class DeclaredTypes {
    * is constant has the modifiers of that branch.
    */
   static List<DataType> deriveFoldedTypes(PlanNode plan, List<Column> columns, Typing typing) {
-    List<DataType> types = new DeclaredTypes(typing, true).deriveColumnTypes(plan, columns);
+    DeclaredTypes unfolded = new DeclaredTypes(typing, false);
+    unfolded.visitNode(plan);
+    DeclaredTypes folded = new DeclaredTypes(typing, true);
+    unfolded.columnTypes.forEach(
+        (column, type) -> {
+          if (typing.getBarriers().containsColumn(column) && !type.equals(DataType.INTERVAL)) {
+            folded.unfoldedTypes.put(column, type);
+          }
+        });
+    List<DataType> types = folded.deriveColumnTypes(plan, columns);
     if (types.contains(QUALIFIED_INTERVAL)) {
       throw new TrivetException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -78,6 +90,14 @@ final class DeclaredTypes {
         }
         visitRows(node, union.children().stream().map(PlanNode::outputs).toList(), false);
       }
+      case PlanNode.Join join when join.type() != JoinType.INNER -> {
+        if (join.type().keepsUnmatchedRight()) {
+          join.left().outputs().forEach(foldedValues::remove);
+        }
+        if (join.type() != JoinType.RIGHT) {
+          join.right().outputs().forEach(foldedValues::remove);
+        }
+      }
       default -> {}
     }
   }
@@ -93,14 +113,21 @@ final class DeclaredTypes {
           values.add(row.get(index));
         }
       }
-      DataType type = outputs.get(index).type();
-      columnTypes.put(outputs.get(index), values.isEmpty() ? type : deriveCommonType(type, values));
+      Column output = outputs.get(index);
+      DataType type = values.isEmpty() ? output.type() : deriveCommonType(output.type(), values);
+      columnTypes.put(output, unfoldedTypes.getOrDefault(output, type));
+      if (rows.size() == 1
+          && values.size() == 1
+          && !typing.getBarriers().containsColumn(output)
+          && findFoldedValue(values.getFirst()) instanceof Constant value) {
+        foldedValues.put(output, value);
+      }
     }
   }
 
   /** A common type has modifiers only if no operand needs a cast, so a cast to them is explicit. */
   private DataType deriveType(Expression bound) {
-    Expression expression = foldsConditionals ? typing.getWrittenBranch(bound) : bound;
+    Expression expression = foldsConditionals ? FoldingMarkers.removeMarkers(bound) : bound;
     DataType type = expression.type();
     return switch (expression) {
       case Column column -> columnTypes.getOrDefault(column, type.withoutModifiers());
@@ -108,6 +135,9 @@ final class DeclaredTypes {
       case Expression.Call call when call.function().equals(IntervalQualifier.FUNCTION) ->
           markInterval(type);
       case Expression.Cast _ -> type;
+      case Expression.Case choice when typing.isSubqueryValue(choice) ->
+          deriveType(choice.results().getFirst());
+      case Expression.Case choice when typing.isNullif(choice) -> deriveType(choice.otherwise());
       case Expression.Case choice -> deriveCommonType(type, findBranches(choice));
       case Expression.Coalesce coalesce -> deriveCommonType(type, findArguments(coalesce));
       case Expression.Call call when Set.of("greatest", "least").contains(call.function()) ->
@@ -153,8 +183,8 @@ final class DeclaredTypes {
   }
 
   private @Nullable Constant findFoldedValue(Expression expression) {
-    return foldsConditionals && ConstantFolder.fold(expression) instanceof Constant value
-        ? value
+    return foldsConditionals
+        ? FoldingMarkers.findFoldedValue(Expressions.substitute(expression, foldedValues))
         : null;
   }
 

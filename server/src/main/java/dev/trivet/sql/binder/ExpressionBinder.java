@@ -254,9 +254,8 @@ final class ExpressionBinder {
 
   private Expression bindScalarSubquery(SqlExpression.Subquery subquery) {
     Relation rows = bindSingleColumn(subquery.query(), subquery.position());
-    return context
-        .getPlans()
-        .addSubquery(new Subquery(Subquery.Kind.SCALAR, rows.plan(), rows.columns().getFirst()));
+    Subquery scalar = new Subquery(Subquery.Kind.SCALAR, rows.plan(), rows.columns().getFirst());
+    return typing.markUnfolded(context.getPlans().addSubquery(scalar));
   }
 
   private Relation bindSingleColumn(Query query, int position) {

@@ -61,7 +61,7 @@ final class FromBinder {
       case FromItem.DerivedTable table -> {
         context.getPlans().countTable();
         Scope scope = table.lateral() ? outer.nest(preceding) : outer;
-        yield Source.of(new QueryBinder(context).bindQuery(table.query(), scope));
+        yield Source.of(new QueryBinder(context).bindSource(table.query(), scope));
       }
       case FromItem.TableFunction function ->
           bindFunction(function, function.call().name(), preceding);

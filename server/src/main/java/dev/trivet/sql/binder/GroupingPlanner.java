@@ -13,6 +13,7 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.binder.BlockCalls.BoundCall;
 import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.planner.ColumnRenamer;
+import dev.trivet.sql.planner.Conditions;
 import dev.trivet.sql.planner.GroupingSets;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanContext;
@@ -40,6 +41,7 @@ final class GroupingPlanner {
   private final ExpressionMatcher matcher;
   private final WrittenForms writtenForms;
   private final Map<Expression, Column> keyColumns = new LinkedHashMap<>();
+  private boolean hasSingleSet;
 
   GroupingPlanner(PlanBuilder builder, Namespace namespace, BlockCalls calls, BindContext context) {
     this.matcher = context.getMatcher();
@@ -51,6 +53,7 @@ final class GroupingPlanner {
   }
 
   void addAggregate(List<List<Expression>> sets, List<SortKey> inputOrder) {
+    hasSingleSet = sets.size() == 1;
     List<Expression> keys = sets.stream().flatMap(List::stream).distinct().toList();
     List<Expression> operands = new ArrayList<>(keys);
     for (BoundCall call : calls.aggregates().keySet()) {
@@ -122,6 +125,11 @@ final class GroupingPlanner {
     if (key != null) {
       return key;
     }
+    if (hasSingleSet
+        && expression instanceof Expression.Call call
+        && call.function().equals("not")) {
+      return Expressions.mapChildren(call, this::rewriteNegatedTest);
+    }
     if (!(expression instanceof Column column)) {
       return Expressions.mapChildren(expression, operand -> rewriteOperand(expression, operand));
     }
@@ -135,6 +143,29 @@ final class GroupingPlanner {
           column, new Subquery(subquery.kind(), plan, rewrite(subquery.expression())));
     }
     return rewriteColumn(column, UNGROUPED);
+  }
+
+  /**
+   * PostgreSQL expands NOT IN and NOT BETWEEN into the opposite tests, each of which can be a key.
+   * With several sets, the binder has done the same.
+   */
+  private Expression rewriteNegatedTest(Expression test) {
+    if (!writtenForms.isGenerated(test)) {
+      return rewrite(test);
+    }
+    if (test instanceof Expression.And || test instanceof Expression.Or) {
+      return Expressions.mapChildren(test, this::rewriteNegatedTest);
+    }
+    String operator =
+        test instanceof Expression.Call call
+            ? ComparisonBinder.NEGATED_OPERATORS.get(call.function())
+            : null;
+    Column key =
+        findKeyColumn(
+            operator == null
+                ? Conditions.negate(test)
+                : new Expression.Call(operator, Expressions.getChildren(test), test.type()));
+    return key == null ? rewrite(test) : Conditions.negate(key);
   }
 
   private Expression rewriteOperand(Expression parent, Expression operand) {

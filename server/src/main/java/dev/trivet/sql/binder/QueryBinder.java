@@ -32,13 +32,20 @@ final class QueryBinder {
         0,
         () -> {
           Scope scope = bindCommonTables(query.commonTables(), outer);
-          return bindLimit(query, bindBody(query.body(), query.order(), scope), scope);
+          return bindLimit(query, bindBody(query, scope), scope);
         });
   }
 
-  private Relation bindBody(QueryBody body, List<Query.OrderItem> order, Scope scope) {
+  /** Binds the query of a view, a CTE or a subquery in FROM. */
+  Relation bindSource(Query query, Scope outer) {
+    return context.getTyping().getBarriers().addSource(query, bindQuery(query, outer));
+  }
+
+  private Relation bindBody(Query query, Scope scope) {
+    QueryBody body = query.body();
+    List<Query.OrderItem> order = query.order();
     if (body instanceof QueryBody.SelectBlock block) {
-      return new SelectBinder(context, block, scope).bind(order);
+      return new SelectBinder(context, block, scope).bind(order, () -> bindRowCounts(query, scope));
     }
     Relation rows =
         switch (body) {
@@ -47,6 +54,7 @@ final class QueryBinder {
               new SetOperationBinder(context).bind(operation, scope);
           default -> bindQuery((Query) body, scope);
         };
+    context.getTyping().getBarriers().addBody(body, rows);
     return order.isEmpty() ? rows : SelectList.sortRelation(context, rows, order, scope);
   }
 
@@ -62,7 +70,7 @@ final class QueryBinder {
             table.position());
       }
       context.getPlans().countTable();
-      Relation relation = bindQuery(table.query(), scope);
+      Relation relation = bindSource(table.query(), scope);
       Set<Column> columns = new LinkedHashSet<>(relation.columns());
       Plans.concatenate(relation.order(), relation.resultOrder()).stream()
           .map(SortKey::column)
@@ -79,9 +87,19 @@ final class QueryBinder {
     return scope;
   }
 
+  private record RowCounts(long offset, long limit) {}
+
+  /** As in PostgreSQL, OFFSET decides a shared parameter's type. */
+  private RowCounts bindRowCounts(Query query, Scope scope) {
+    return new RowCounts(
+        bindRowCount(query.offset(), "OFFSET", 0, scope),
+        bindRowCount(query.limit(), "LIMIT", PlanNode.Sort.NO_LIMIT, scope));
+  }
+
   private Relation bindLimit(Query query, Relation relation, Scope scope) {
-    long limit = bindRowCount(query.limit(), "LIMIT", PlanNode.Sort.NO_LIMIT, scope);
-    long offset = bindRowCount(query.offset(), "OFFSET", 0, scope);
+    RowCounts counts = bindRowCounts(query, scope);
+    long offset = counts.offset();
+    long limit = counts.limit();
     PlanNode plan = relation.plan();
     if (query.withTies()) {
       if (query.order().isEmpty()) {

@@ -50,7 +50,12 @@ final class RelationBinder {
             ? scope.commonTables().get(Identifiers.truncateName(name.name()))
             : null;
     if (commonTable != null) {
-      return createSource(commonTable.instantiate(context.getPlans()), null, name);
+      Relation use = commonTable.instantiate(context.getPlans());
+      if (!use.columns().equals(commonTable.columns())) {
+        // PostgreSQL materializes a CTE with a second use.
+        List.of(commonTable, use).forEach(context.getTyping().getBarriers()::addColumns);
+      }
+      return createSource(use, null, name);
     }
     Optional<VirtualTable> virtual = findVirtualTable(name);
     if (virtual.isPresent()) {
@@ -168,7 +173,7 @@ final class RelationBinder {
             view.sql(),
             bytes ->
                 context.getSession().reserveWorkingBytes(bytes - reservedBytes.getAndSet(bytes)));
-    return new QueryBinder(context).bindQuery(query, Scope.EMPTY);
+    return new QueryBinder(context).bindSource(query, Scope.EMPTY);
   }
 
   private Relation bindVirtualTable(VirtualTable table) {

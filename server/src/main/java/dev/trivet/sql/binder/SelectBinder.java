@@ -51,7 +51,8 @@ final class SelectBinder {
         block.groupingSets().size() > 1 ? new ParameterizedKeys(context) : null;
   }
 
-  Relation bind(List<Query.OrderItem> orderItems) {
+  /** {@code limitInference} infers the parameter types of OFFSET and LIMIT, before the windows'. */
+  Relation bind(List<Query.OrderItem> orderItems, Runnable limitInference) {
     if (parameterizedKeys != null) {
       addParameterizedKeys(parameterizedKeys);
     }
@@ -78,6 +79,9 @@ final class SelectBinder {
             .map(key -> list.bindKey(key, createBinder("DISTINCT ON")))
             .toList();
 
+    if (!context.getParameters().hasValues()) {
+      limitInference.run();
+    }
     new WindowBinder(context, createBinder("WINDOW"), calls).inferParameterTypes();
 
     boolean isGrouped =
@@ -85,6 +89,9 @@ final class SelectBinder {
             || block.having() != null
             || !calls.aggregates().isEmpty()
             || !calls.groupings().isEmpty();
+    if (isGrouped || !calls.windows().isEmpty()) {
+      context.getTyping().getBarriers().addAggregatingBlock(block);
+    }
     UnaryOperator<Expression> rewriter =
         isGrouped ? addGrouping(groupingSets) : UnaryOperator.identity();
     builder.addFilter(rewriter.apply(having));

@@ -3,11 +3,13 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ComparisonResolver;
+import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.Functions;
 import dev.trivet.expression.IntervalQualifier;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Expressions;
+import dev.trivet.sql.planner.PlanContext;
+import dev.trivet.sql.planner.Plans;
 import java.time.ZoneId;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -20,17 +22,46 @@ final class Typing {
   private final ZoneId zone;
   private final Parameters parameters;
   private final WrittenForms writtenForms;
+  private final PlanContext plans;
 
   /** By identity, because {@code 1.5::numeric(2,1)} is folded to a constant that equals 1.5. */
   private final Set<Expression> declaredConstants =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
-  private final IdentityHashMap<Expression, Expression> writtenBranches = new IdentityHashMap<>();
+  private final Set<Expression> nullifResults = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final FoldingBarriers barriers = new FoldingBarriers();
+  private boolean hasConditional;
+  private boolean addsFoldingMarkers;
 
-  Typing(ZoneId zone, Parameters parameters, WrittenForms writtenForms) {
+  Typing(ZoneId zone, Parameters parameters, WrittenForms writtenForms, PlanContext plans) {
+    this.plans = plans;
     this.writtenForms = writtenForms;
     this.zone = zone;
     this.parameters = parameters;
+  }
+
+  /** Returns whether a CASE or COALESCE has been resolved. */
+  boolean hasConditional() {
+    return hasConditional;
+  }
+
+  FoldingBarriers getBarriers() {
+    return barriers;
+  }
+
+  /** Returns {@code value} as a constant, if only markers keep it from being one. */
+  Expression foldMarkers(Expression value) {
+    return addsFoldingMarkers ? ConstantFolder.fold(value) : value;
+  }
+
+  /** Adds {@link FoldingMarkers} to all later results. */
+  void enableFoldingMarkers() {
+    addsFoldingMarkers = true;
+  }
+
+  /** Returns {@code value}, which PostgreSQL does not fold even if it is constant. */
+  Expression markUnfolded(Expression value) {
+    return addsFoldingMarkers && !isUntyped(value) ? FoldingMarkers.markUnfolded(value) : value;
   }
 
   static boolean isUntyped(Expression expression) {
@@ -44,10 +75,12 @@ final class Typing {
   Expression resolveCall(String name, List<Expression> arguments) {
     Expression call = parameters.inferTypes(Functions.resolve(name, arguments, zone));
     writtenForms.recordOperands(call, arguments);
-    if (name.equals("nullif") && call instanceof Expression.Case choice) {
+    if (name.equals("nullif")
+        && call instanceof Expression.Case choice
+        && !call.equals(arguments.getFirst())) {
       writtenForms.recordOperands(choice.conditions().getFirst(), arguments);
       // Unlike the NULL of a CASE, this one keeps the modifiers of the other branch.
-      declaredConstants.addAll(choice.results());
+      nullifResults.addAll(choice.results());
     }
     if (name.equals(IntervalQualifier.FUNCTION)
         || (name.equals("nullif") && declaredConstants.contains(arguments.getFirst()))) {
@@ -57,28 +90,36 @@ final class Typing {
     if (isExtreme && declaredConstants.containsAll(arguments)) {
       declaredConstants.add(call);
     }
-    if (name.equals("coalesce") && !(call instanceof Expression.Coalesce)) {
-      // It was folded to its first argument that is not a NULL constant.
-      Expression folded =
-          arguments.stream().anyMatch(Typing::isUntyped)
-              ? castImplicitly(call, call.type().withoutModifiers())
-              : call;
-      arguments.stream()
-          .filter(argument -> !DeclaredTypes.isNull(argument))
-          .findFirst()
-          .ifPresent(argument -> recordBranches(List.of(folded), List.of(argument)));
-      return folded;
+    if (name.equals("coalesce") && arguments.size() > 1) {
+      return finishCoalesce(call, arguments);
     }
-    if (name.equals("coalesce")) {
-      for (Expression operand : Expressions.getChildren(call)) {
-        if (operand instanceof Expression.Cast cast
-            && !arguments.contains(cast)
-            && arguments.contains(cast.argument())) {
-          recordBranches(List.of(cast), List.of(cast.argument()));
-        }
-      }
+    return addsFoldingMarkers && FoldingMarkers.isStableCall(name, arguments)
+        ? markStable(call, arguments)
+        : call;
+  }
+
+  private Expression finishCoalesce(Expression call, List<Expression> arguments) {
+    hasConditional = true;
+    if (addsFoldingMarkers) {
+      return new Expression.Coalesce(markBranches(arguments, call.type()));
     }
-    return call;
+    boolean isFolded = !(call instanceof Expression.Coalesce);
+    return isFolded && arguments.stream().anyMatch(Typing::isUntyped)
+        ? castImplicitly(call, call.type().withoutModifiers())
+        : call;
+  }
+
+  /** PostgreSQL folds a stable function only to NULL, for a NULL argument. */
+  private static Expression markStable(Expression result, List<Expression> arguments) {
+    if (!(ConstantFolder.fold(result) instanceof Constant value)) {
+      return result;
+    }
+    return value.isNull()
+            && arguments.stream()
+                .map(FoldingMarkers::findFoldedValue)
+                .anyMatch(argument -> argument != null && argument.isNull())
+        ? result
+        : FoldingMarkers.markUnfolded(result);
   }
 
   Expression resolveIn(
@@ -86,38 +127,56 @@ final class Typing {
     Expression test =
         parameters.inferTypes(ComparisonResolver.resolveIn(argument, values, isUnified, zone));
     writtenForms.recordOperands(test, values);
-    return test;
+    return markList(test, argument, values);
   }
 
   Expression resolveEqualsAny(Expression argument, List<Expression> elements) {
-    return parameters.inferTypes(ComparisonResolver.resolveEqualsAny(argument, elements, zone));
+    Expression test =
+        parameters.inferTypes(ComparisonResolver.resolveEqualsAny(argument, elements, zone));
+    return markList(test, argument, elements);
+  }
+
+  private Expression markList(Expression test, Expression argument, List<Expression> values) {
+    return addsFoldingMarkers
+            && FoldingMarkers.isStableCall("=", Plans.concatenate(List.of(argument), values))
+        ? markStable(test, List.of())
+        : test;
   }
 
   Expression resolveCase(
       List<Expression> conditions, List<Expression> results, Expression otherwise) {
     Expression resolved =
         parameters.inferTypes(Functions.resolveCase(conditions, results, otherwise, zone));
-    if (resolved instanceof Expression.Case choice) {
-      recordBranches(choice.results(), results);
-      recordBranches(List.of(choice.otherwise()), List.of(otherwise));
-    }
-    return resolved;
+    hasConditional = true;
+    return addsFoldingMarkers
+        ? new Expression.Case(
+            conditions,
+            markBranches(results, resolved.type()),
+            markBranches(List.of(otherwise), resolved.type()).getFirst())
+        : resolved;
   }
 
-  private void recordBranches(List<Expression> converted, List<Expression> written) {
-    for (int index = 0; index < written.size(); index++) {
-      if (written.get(index).type().withoutModifiers().equals(converted.get(index).type())) {
-        writtenBranches.put(converted.get(index), getWrittenBranch(written.get(index)));
-      }
-    }
+  private List<Expression> markBranches(List<Expression> branches, DataType type) {
+    return branches.stream()
+        .map(
+            branch ->
+                FoldingMarkers.markBranch(branch, markCast(branch, castImplicitly(branch, type))))
+        .toList();
   }
 
-  /** Returns a branch of a CASE or COALESCE before the common type dropped its modifiers. */
-  Expression getWrittenBranch(Expression branch) {
-    return writtenBranches.getOrDefault(branch, branch);
+  private Expression markCast(Expression argument, Expression result) {
+    return addsFoldingMarkers
+            && !isUntyped(argument)
+            && FoldingMarkers.isStableCast(argument.type(), result.type())
+        ? markStable(result, List.of(argument))
+        : result;
   }
 
   Expression castExplicitly(Expression argument, DataType type) {
+    return markCast(argument, castWithModifiers(argument, type));
+  }
+
+  private Expression castWithModifiers(Expression argument, DataType type) {
     Expression result = parameters.inferTypes(Casts.castExplicitly(argument, type, zone));
     if (type.precision() == 0 || result instanceof Expression.Cast) {
       return result;
@@ -133,6 +192,15 @@ final class Typing {
   /** Returns whether the statement declares the modifiers of the type of {@code constant}. */
   boolean hasDeclaredType(Constant constant) {
     return declaredConstants.contains(constant);
+  }
+
+  boolean isNullif(Expression.Case choice) {
+    return nullifResults.contains(choice.results().getFirst());
+  }
+
+  /** Returns whether {@code choice} only makes a subquery's value NULL where it has no row. */
+  boolean isSubqueryValue(Expression.Case choice) {
+    return plans.isUnmatchedValue(choice.otherwise());
   }
 
   Expression castImplicitly(Expression argument, DataType type) {

@@ -42,16 +42,17 @@ final class WindowBinder {
 
   BoundWindowCall bind(BoundCall call, WindowDefinition written) {
     WindowDefinition window = inheritClauses(written, Integer.MAX_VALUE);
+    WindowKeys keys = bindKeys(window);
+    return new BoundWindowCall(call, keys, bindFrame(window, keys));
+  }
+
+  private WindowKeys bindKeys(WindowDefinition window) {
     List<OrderKey> order = new CallBinder(context, expressions).bindOrder(window.order());
     List<Expression> partitionKeys =
         expressions.bindAll(window.partitionKeys()).stream()
             .map(expressions::resolveUntyped)
             .toList();
-    Frame frame =
-        window.frame() == null
-            ? Plans.DEFAULT_FRAME
-            : bindFrame(window.frame(), order, window.position());
-    return new BoundWindowCall(call, new WindowKeys(partitionKeys, order), frame);
+    return new WindowKeys(partitionKeys, order);
   }
 
   /**
@@ -61,11 +62,8 @@ final class WindowBinder {
     if (context.getParameters().hasUnknownType()) {
       calls.namedWindows().values().stream()
           .sorted(Comparator.comparingInt(WindowDefinition::position))
-          .forEach(
-              window -> {
-                new CallBinder(context, expressions).bindOrder(window.order());
-                expressions.bindAll(window.partitionKeys());
-              });
+          .map(window -> inheritClauses(window, window.position()))
+          .forEach(window -> bindFrame(window, bindKeys(window)));
     }
     List.copyOf(calls.deferredWindows()).forEach(Runnable::run);
   }
@@ -113,7 +111,13 @@ final class WindowBinder {
         window.position());
   }
 
-  private Frame bindFrame(FrameClause frame, List<OrderKey> order, int position) {
+  private Frame bindFrame(WindowDefinition window, WindowKeys keys) {
+    FrameClause frame = window.frame();
+    if (frame == null) {
+      return Plans.DEFAULT_FRAME;
+    }
+    List<OrderKey> order = keys.order();
+    int position = window.position();
     BoundKind start = frame.start().kind();
     BoundKind end = frame.end().kind();
     if (start == BoundKind.UNBOUNDED_FOLLOWING

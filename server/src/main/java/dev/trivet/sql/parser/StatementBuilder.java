@@ -130,6 +130,7 @@ final class StatementBuilder {
         create.ifNotExists() != null,
         getNames(create.nameList()),
         query,
+        create.noData == null,
         buildPlacement(create.before.getChildCount() > 0 ? create.before : create.after));
   }
 

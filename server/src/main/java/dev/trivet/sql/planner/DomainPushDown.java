@@ -69,8 +69,8 @@ final class DomainPushDown {
       return joinDomain(plan);
     }
     if (!variesWithOuterRow(plan) && needsSingleEvaluation(plan)) {
-      if (plan instanceof PlanNode.Shared && !context.guardsSharedInputs()) {
-        return joinDomain(plan);
+      if (plan instanceof PlanNode.Shared shared && !context.guardsSharedInputs()) {
+        return context.isDemanded(shared) ? joinDomain(shared) : demandInput(shared);
       }
       if (!outerColumns.isEmpty()) {
         return joinDomain(getSingleRowPushDown().push(plan).plan());
@@ -84,6 +84,14 @@ final class DomainPushDown {
       case PlanNode.Unary unary -> pushIntoUnary(unary, push(unary.input()));
       default -> throw new IllegalArgumentException("a leaf reads an outer column: " + plan);
     };
+  }
+
+  private Pushed demandInput(PlanNode.Shared shared) {
+    PlanNode domain = domains.get();
+    return new Pushed(
+        LazySharedInputs.createDemandPlan(
+            context, context.getInputKey(shared), domain, shared.outputs()),
+        domain.outputs());
   }
 
   private Pushed joinDomain(PlanNode plan) {

@@ -35,6 +35,12 @@ final class ExistenceJoiner {
   /** The comparison's conjuncts if they are all simple and there is no other correlation. */
   private final List<Comparison> terms;
 
+  /**
+   * The same without the guard, for the subquery's value. Only rows that pass the guard read that,
+   * and later guards contain it, so a guard in it would double their size with each subquery.
+   */
+  private final List<Comparison> unguardedTerms;
+
   private Decorrelated inner;
 
   /** {@code expression} is the subquery's comparison without placeholders, or TRUE for EXISTS. */
@@ -52,13 +58,14 @@ final class ExistenceJoiner {
         context.isGuarded() && !guard.equals(Constant.TRUE)
             ? guardComparison(rewritten, guard)
             : rewritten;
-    terms = matchTerms();
+    terms = matchTerms(comparison);
+    unguardedTerms = matchTerms(rewritten);
   }
 
   /** Returns the subquery's value. */
   Expression joinAsValue() {
     if (isDecidedByExtremes()) {
-      return compareWithExtremes(terms.getFirst());
+      return compareWithExtremes(unguardedTerms.getFirst());
     }
     Expression unknown = joinUnknownTest();
     Column found = joinMark(inner.plan(), inner.getConditionWith(comparison));
@@ -107,9 +114,9 @@ final class ExistenceJoiner {
             .toList());
   }
 
-  private List<Comparison> matchTerms() {
+  private List<Comparison> matchTerms(Expression test) {
     List<Optional<Comparison>> matches =
-        Expressions.splitConjuncts(comparison).stream()
+        Expressions.splitConjuncts(test).stream()
             .map(term -> Comparison.match(term, outer.getPlan().outputs(), inner.plan().outputs()))
             .toList();
     return inner.predicates().isEmpty() && matches.stream().allMatch(Optional::isPresent)
@@ -142,7 +149,7 @@ final class ExistenceJoiner {
     inner = inner.withPlan(context.shareUnlessRepeatable(inner.plan()));
     PlanContext.Copy copy = context.copy(inner.plan());
     if (terms.size() == 1) {
-      Comparison term = terms.getFirst();
+      Comparison term = unguardedTerms.getFirst();
       return createUnknownTest(
           term.outer(), joinSummary(copy.plan(), copy.rewrite(term.inner()), List.of()));
     }

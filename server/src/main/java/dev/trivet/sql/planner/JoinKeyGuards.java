@@ -33,7 +33,7 @@ record JoinKeyGuards(PlanContext context) {
 
   /**
    * Returns the rows of {@code plan} that satisfy {@code keys}, in which an operand that fails is
-   * NULL. One more branch for each operand raises its error, if any row of {@code plan} has it.
+   * NULL. Further branches raise its error, if a row that no other key rejects has it.
    */
   PlanNode applyKeys(PlanNode plan, List<Expression> keys) {
     if (!context.mayCopyForGuard(plan)) {
@@ -41,19 +41,52 @@ record JoinKeyGuards(PlanContext context) {
     }
     List<PlanNode> branches = new ArrayList<>();
     PlanNode rows = shareJoinInputs(plan);
-    for (Expression key : keys) {
-      for (Expression operand : Expressions.getChildren(key)) {
-        if (ExpressionProperties.canFail(operand)) {
-          branches.add(createErrorBranch(rejectNullKeys(rows, List.of(key)), operand));
-        }
+    for (int index = 0; index < keys.size(); index++) {
+      Expression key = keys.get(index);
+      List<Expression> laterKeys = keys.subList(index + 1, keys.size());
+      for (Expression operand : listFallibleOperands(key)) {
+        addErrorBranches(selectFailingRows(rows, key, operand), operand, laterKeys, branches);
       }
-      Expression guardedKey =
-          Expressions.mapChildren(
-              key, operand -> ErrorCalls.replaceErrors(operand, Constant.ofNull(operand.type())));
-      rows = new PlanNode.Filter(rows, guardedKey);
+      rows = selectMatchingRows(rows, key);
     }
     branches.add(context.copy(rows).plan());
     return new PlanNode.Union(branches, plan.outputs());
+  }
+
+  /**
+   * Adds the branches that raise the error of {@code failedOperand}, unless one of {@code keys}
+   * rejects the row. A key that holds and a key that fails each get their own, so that every key
+   * remains that of a hash join.
+   */
+  private void addErrorBranches(
+      PlanNode rows, Expression failedOperand, List<Expression> keys, List<PlanNode> branches) {
+    if (keys.isEmpty() || !context.requestCostlyGuard()) {
+      branches.add(createErrorBranch(rows, failedOperand));
+      return;
+    }
+    Expression key = keys.getFirst();
+    List<Expression> laterKeys = keys.subList(1, keys.size());
+    addErrorBranches(selectMatchingRows(rows, key), failedOperand, laterKeys, branches);
+    for (Expression operand : listFallibleOperands(key)) {
+      addErrorBranches(selectFailingRows(rows, key, operand), failedOperand, laterKeys, branches);
+    }
+  }
+
+  private static List<Expression> listFallibleOperands(Expression key) {
+    return Expressions.getChildren(key).stream().filter(ExpressionProperties::canFail).toList();
+  }
+
+  private static PlanNode selectMatchingRows(PlanNode rows, Expression key) {
+    return new PlanNode.Filter(
+        rows,
+        Expressions.mapChildren(
+            key, operand -> ErrorCalls.replaceErrors(operand, Constant.ofNull(operand.type()))));
+  }
+
+  private static PlanNode selectFailingRows(PlanNode rows, Expression key, Expression operand) {
+    return new PlanNode.Filter(
+        rejectNullKeys(rows, List.of(key)),
+        Conditions.negate(Conditions.isNull(ErrorCalls.catchError(operand))));
   }
 
   /**
@@ -94,16 +127,11 @@ record JoinKeyGuards(PlanContext context) {
     };
   }
 
-  /** Returns a plan without rows that has the types of {@code plan}. */
+  /** Returns a copy of {@code plan} that raises the error of {@code operand} on its first row. */
   private PlanNode createErrorBranch(PlanNode plan, Expression operand) {
     PlanContext.Copy copy = context.copy(plan);
-    Expression value = copy.rewrite(operand);
-    Expression fails = Conditions.negate(Conditions.isNull(ErrorCalls.catchError(value)));
-    return new PlanNode.Project(
-        ErrorDeferral.filterInOrder(
-            new PlanNode.Filter(copy.plan(), fails), List.of(Conditions.isNull(value))),
-        context.allocateLike(plan.outputs()),
-        plan.outputs().stream().<Expression>map(column -> Constant.ofNull(column.type())).toList());
+    return ErrorDeferral.filterInOrder(
+        copy.plan(), List.of(Conditions.isNull(copy.rewrite(operand))));
   }
 
   private GuardedInput guardInput(PlanNode.Join join, GuardedInput input, PlanNode other) {

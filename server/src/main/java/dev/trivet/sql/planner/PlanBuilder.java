@@ -216,7 +216,9 @@ public final class PlanBuilder {
       arguments.add(evaluateOnce(replaceInNext(operands, reached, values), reached));
       if (guardsLaterOperands
           || (subqueryCount <= MAX_GUARDING_INFALLIBLE_COUNT
-              && context.getGuardRequestCount() == initialRequestCount)) {
+              && context.getGuardRequestCount() == initialRequestCount)
+          || (operands.stream().anyMatch(context::containsSubquery)
+              && context.requestCostlyGuard())) {
         decisions.add(decides.apply(arguments.getLast()));
       }
     }

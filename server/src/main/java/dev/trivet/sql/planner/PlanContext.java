@@ -10,8 +10,10 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlLimits;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,10 +30,14 @@ public final class PlanContext {
   private final Set<Column> joinedPlaceholders = new HashSet<>();
   private final Set<Integer> usedSharedIds = new HashSet<>();
   private final List<Integer> replacedSharedIds = new ArrayList<>();
+  private final Map<Integer, Integer> inputKeysBySharedId = new HashMap<>();
   private final Set<Column> domainKeys = new HashSet<>();
+  private final Set<Expression> unmatchedValues =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private final boolean guardsSubqueries;
-  private boolean guardsSharedInputs = true;
-  private boolean guardsOperands = true;
+  private @Nullable LazySharedInputs lazyInputs;
+  private OperandGuards operandGuards = OperandGuards.NONE;
+  private boolean hasOmittedGuard;
   private int guardRequestCount;
   private int sharedCount;
   private int tableCount;
@@ -78,27 +84,51 @@ public final class PlanContext {
     return guardsSubqueries;
   }
 
-  /** Keeps guards out of the shared inputs that are not repeatable. Call it before binding. */
-  public void disableSharedInputGuards() {
-    guardsSharedInputs = false;
-  }
-
-  /** Omits the guards of join keys and of the operands of OR and AND. Call it before binding. */
-  public void disableOperandGuards() {
-    guardsOperands = false;
+  /**
+   * Call this before binding a guarded plan.
+   *
+   * @param inputs if not null, it keeps guards out of the shared inputs that are not repeatable
+   */
+  public void configureGuards(OperandGuards guards, @Nullable LazySharedInputs inputs) {
+    operandGuards = guards;
+    lazyInputs = inputs;
   }
 
   boolean guardsOperands() {
-    return guardsSubqueries && guardsOperands;
+    return operandGuards != OperandGuards.NONE;
+  }
+
+  /** Returns whether to add a guard that can multiply the size of the plan. */
+  boolean requestCostlyGuard() {
+    hasOmittedGuard |= operandGuards == OperandGuards.BOUNDED;
+    return operandGuards == OperandGuards.ALL;
+  }
+
+  /** Returns whether {@link OperandGuards#BOUNDED} has left an operand without its guard. */
+  public boolean hasOmittedGuard() {
+    return hasOmittedGuard;
   }
 
   /** Returns whether the guard of an operand may copy {@code plan}. */
   boolean mayCopyForGuard(PlanNode plan) {
-    return guardsOperands && Plans.listNodes(plan).size() <= MAX_GUARD_NODE_COUNT;
+    return guardsOperands()
+        && (Plans.listNodes(plan).size() <= MAX_GUARD_NODE_COUNT || requestCostlyGuard());
   }
 
   boolean guardsSharedInputs() {
-    return guardsSharedInputs;
+    return lazyInputs == null;
+  }
+
+  boolean isDemanded(PlanNode.Shared shared) {
+    return lazyInputs != null && lazyInputs.isDemanded(getInputKey(shared));
+  }
+
+  /**
+   * Returns the number of tables, CTEs and subqueries that were bound before {@code shared}. Unlike
+   * its identifier, that is the same in every binding of the statement.
+   */
+  int getInputKey(PlanNode.Shared shared) {
+    return inputKeysBySharedId.getOrDefault(shared.id(), 0);
   }
 
   /** Returns the identifier that replaces {@code sharedId} in all its uses within one subquery. */
@@ -137,8 +167,21 @@ public final class PlanContext {
     return columns.stream().map(this::allocateLike).toList();
   }
 
+  /** Returns a subquery's {@code value}, or NULL on the outer rows that are not {@code matched}. */
+  Expression extendWithNull(Column matched, Expression value) {
+    Expression unmatched = Expression.Constant.ofNull(value.type());
+    unmatchedValues.add(unmatched);
+    return new Expression.Case(List.of(matched), List.of(value), unmatched);
+  }
+
+  /** Returns whether {@code value} is a NULL of {@link #extendWithNull}, and not a written one. */
+  public boolean isUnmatchedValue(Expression value) {
+    return unmatchedValues.contains(value);
+  }
+
   /** Marks {@code plan} so that all its copies return the same rows. */
   public PlanNode share(PlanNode plan) {
+    inputKeysBySharedId.put(sharedCount, tableCount);
     return new PlanNode.Shared(sharedCount++, plan);
   }
 

@@ -114,7 +114,7 @@ final class SubqueryJoiner {
     Column matched = outer.getContext().allocate("matched", DataType.BOOLEAN);
     PlanNode marked = Plans.extend(inner.plan(), List.of(matched), List.of(Constant.TRUE));
     join(type, inner.withPlan(marked), condition);
-    return values.stream().map(value -> Conditions.nullUnless(matched, value)).toList();
+    return values.stream().map(value -> outer.getContext().extendWithNull(matched, value)).toList();
   }
 
   private void join(JoinType type, Decorrelated inner, Expression condition) {

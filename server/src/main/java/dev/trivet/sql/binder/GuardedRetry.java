@@ -1,0 +1,107 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.sql.planner.LazySharedInputs;
+import dev.trivet.sql.planner.OperandGuards;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a statement again after a value has raised an error that the result may not need. */
+public final class GuardedRetry {
+  /** The SQLSTATE classes of cardinality violations and data exceptions. */
+  private static final String VALUE_ERROR_CODES = "2[12]...";
+
+  /** The SQLSTATE classes of insufficient resources and exceeded limits. */
+  private static final String LIMIT_ERROR_CODES = "5[34]...";
+
+  private final BindContext context;
+  private final Function<Binder, BoundQuery> bindStatement;
+
+  /** Whether the plan that was bound last lacks a guard that {@link OperandGuards#ALL} adds. */
+  private boolean hasOmittedGuard;
+
+  GuardedRetry(BindContext context, Function<Binder, BoundQuery> bindStatement) {
+    this.context = context;
+    this.bindStatement = bindStatement;
+  }
+
+  /**
+   * Returns the result of {@code runner} for the first guarded plan that succeeds.
+   *
+   * @param firstError the error of the plan without guards
+   */
+  public <T> T runAfterError(TrivetException firstError, Function<BoundQuery, T> runner) {
+    if (!hasCode(firstError, VALUE_ERROR_CODES)) {
+      throw firstError;
+    }
+    try {
+      return runLazily(inputs -> bindWithinLimits(inputs, firstError), runner);
+    } catch (TrivetException valueError) {
+      if (!hasOmittedGuard || !hasCode(valueError, VALUE_ERROR_CODES)) {
+        throw valueError;
+      }
+      try {
+        return runLazily(inputs -> bindGuarded(OperandGuards.ALL, inputs), runner);
+      } catch (TrivetException error) {
+        throw hasCode(error, LIMIT_ERROR_CODES) ? valueError : error;
+      }
+    }
+  }
+
+  /** Runs a new plan whenever one proves to need a shared input that it has left out. */
+  private static <T> T runLazily(
+      Function<LazySharedInputs, BoundQuery> binder, Function<BoundQuery, T> runner) {
+    LazySharedInputs inputs = new LazySharedInputs();
+    while (true) {
+      try {
+        return runner.apply(binder.apply(inputs));
+      } catch (TrivetException error) {
+        if (!inputs.recordDemand(error)) {
+          throw error;
+        }
+      }
+    }
+  }
+
+  private BoundQuery bindWithinLimits(LazySharedInputs inputs, TrivetException valueError) {
+    String limitMessage = "";
+    for (OperandGuards guards : List.of(OperandGuards.BOUNDED, OperandGuards.NONE)) {
+      try {
+        return bindGuarded(guards, inputs);
+      } catch (TrivetException error) {
+        if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX) {
+          throw error;
+        }
+        limitMessage = error.getMessage();
+      }
+    }
+    throw new TrivetException(
+        SqlState.STATEMENT_TOO_COMPLEX,
+        "cannot determine whether the result needs the row that raised \"%s\": %s"
+            .formatted(valueError.getMessage(), limitMessage));
+  }
+
+  /** Only the complete plan shows whether a subquery has the only uses of a shared input. */
+  private BoundQuery bindGuarded(OperandGuards guards, LazySharedInputs inputs) {
+    BindContext binding = createBinding(guards, null);
+    BoundQuery query = bindStatement.apply(new Binder(binding));
+    if (binding.getPlans().hasSplitSharedInput(query.root())) {
+      binding = createBinding(guards, inputs);
+      query = bindStatement.apply(new Binder(binding));
+    }
+    hasOmittedGuard = binding.getPlans().hasOmittedGuard();
+    return query;
+  }
+
+  private BindContext createBinding(OperandGuards guards, @Nullable LazySharedInputs inputs) {
+    BindContext binding = context.createRebinding(true);
+    binding.getPlans().configureGuards(guards, inputs);
+    return binding;
+  }
+
+  private static boolean hasCode(TrivetException error, String codePattern) {
+    return error.getSqlState().getCode().matches(codePattern);
+  }
+}
