@@ -127,6 +127,13 @@ final class BindContext {
     return List.copyOf(references.subList(startIndex, references.size()));
   }
 
+  /** Forgets the references to the columns of {@code namespace} from {@code startIndex} on. */
+  void removeReferencesFrom(int startIndex, Namespace namespace) {
+    references
+        .subList(startIndex, references.size())
+        .removeIf(column -> namespace.findName(column).isPresent());
+  }
+
   /** Returns the innermost view whose text is being bound. */
   Optional<View> findCurrentView() {
     return Optional.ofNullable(currentView);

@@ -143,9 +143,11 @@ public final class Binder {
 
   private PlanNode finishPlan(Relation relation) {
     PlanProperties.checkDepth(relation.plan());
-    return context.getPlans().isGuarded()
-        ? ErrorDeferral.deferErrors(context.getPlans(), relation.plan())
-        : relation.plan();
+    if (!context.getPlans().isGuarded()) {
+      return relation.plan();
+    }
+    context.getPlans().detectSplitSharedInput(relation.plan());
+    return ErrorDeferral.deferErrors(context.getPlans(), relation.plan());
   }
 
   private BoundQuery createBoundQuery(

@@ -251,8 +251,11 @@ final class CallBinder {
     Signature signature = WindowFunctions.resolve(name, getTypes(arguments));
     WindowBinder windows = new WindowBinder(context, expressions, calls);
     BoundCall function = createCall(call, signature, arguments, filter, List.of());
+    int windowReferenceIndex = context.getReferenceCount();
     BoundWindowCall bound =
         context.getParameters().bindWithoutInference(() -> windows.bind(function, window));
+    // In PostgreSQL a window's keys belong to the block, and not to the expression around the call.
+    context.removeReferencesFrom(windowReferenceIndex, expressions.getScope().namespace());
     if (context.getReferencesFrom(firstReferenceIndex).stream()
         .anyMatch(calls.windows()::containsValue)) {
       throw new SqlException(

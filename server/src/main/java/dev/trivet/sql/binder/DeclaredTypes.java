@@ -116,10 +116,10 @@ final class DeclaredTypes {
       Column output = outputs.get(index);
       DataType type = values.isEmpty() ? output.type() : deriveCommonType(output.type(), values);
       columnTypes.put(output, unfoldedTypes.getOrDefault(output, type));
-      if (rows.size() == 1
-          && values.size() == 1
-          && !typing.getBarriers().containsColumn(output)
-          && findFoldedValue(values.getFirst()) instanceof Constant value) {
+      boolean isMerged =
+          rows.size() == 1 && values.size() == 1 && !typing.getBarriers().containsColumn(output);
+      Constant value = isMerged ? findFoldedValue(values.getFirst()) : null;
+      if (value != null) {
         foldedValues.put(output, value);
       }
     }

@@ -87,7 +87,7 @@ public final class GuardedRetry {
   private BoundQuery bindGuarded(OperandGuards guards, LazySharedInputs inputs) {
     BindContext binding = createBinding(guards, null);
     BoundQuery query = bindStatement.apply(new Binder(binding));
-    if (binding.getPlans().hasSplitSharedInput(query.root())) {
+    if (binding.getPlans().hasSplitSharedInput()) {
       binding = createBinding(guards, inputs);
       query = bindStatement.apply(new Binder(binding));
     }

@@ -51,7 +51,7 @@ final class SelectList {
       if (item.expression() instanceof SqlExpression.Star star) {
         for (Namespace.NamedColumn column : expandStar(star, binder.getScope())) {
           names.add(column.name());
-          values.add(column.column());
+          values.add(context.addReference(column.column()));
         }
       } else {
         names.add(

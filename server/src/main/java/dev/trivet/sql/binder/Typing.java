@@ -90,6 +90,9 @@ final class Typing {
     if (isExtreme && declaredConstants.containsAll(arguments)) {
       declaredConstants.add(call);
     }
+    if (isExtreme && addsFoldingMarkers && !(call instanceof Constant)) {
+      return new Expression.Call(name, markBranches(arguments, call.type()), call.type());
+    }
     if (name.equals("coalesce") && arguments.size() > 1) {
       return finishCoalesce(call, arguments);
     }

@@ -38,6 +38,7 @@ public final class PlanContext {
   private @Nullable LazySharedInputs lazyInputs;
   private OperandGuards operandGuards = OperandGuards.NONE;
   private boolean hasOmittedGuard;
+  private boolean hasSplitSharedInput;
   private int guardRequestCount;
   private int sharedCount;
   private int tableCount;
@@ -138,16 +139,23 @@ public final class PlanContext {
   }
 
   /**
-   * Returns whether a subquery has guarded a non-repeatable shared input that is also used outside
-   * it, so that {@code root} would evaluate the input twice.
+   * Records whether a subquery has guarded a non-repeatable shared input that is also used outside
+   * it, so that {@code root} would evaluate the input twice. No Shared node may have been removed
+   * yet.
    */
-  public boolean hasSplitSharedInput(PlanNode root) {
+  public void detectSplitSharedInput(PlanNode root) {
     Set<Integer> replacedIds = Set.copyOf(replacedSharedIds);
-    return replacedIds.size() < replacedSharedIds.size()
-        || Plans.listNodes(root).stream()
-            .anyMatch(
-                node ->
-                    node instanceof PlanNode.Shared shared && replacedIds.contains(shared.id()));
+    hasSplitSharedInput =
+        replacedIds.size() < replacedSharedIds.size()
+            || Plans.listNodes(root).stream()
+                .anyMatch(
+                    node ->
+                        node instanceof PlanNode.Shared shared
+                            && replacedIds.contains(shared.id()));
+  }
+
+  public boolean hasSplitSharedInput() {
+    return hasSplitSharedInput;
   }
 
   public ColumnAllocator getAllocator() {
