@@ -17,6 +17,13 @@ final class AddressRefresher {
     this.addresses = addresses;
   }
 
+  /** Returns {@code current}, unless it is a failed lookup of the name of {@code previous}. */
+  static InetSocketAddress chooseAddress(InetSocketAddress previous, InetSocketAddress current) {
+    return current.equals(InetSocketAddress.createUnresolved(previous.getHostString(), previous.getPort()))
+        ? previous
+        : current;
+  }
+
   /** Starts a lookup if {@code address} came from a name. Its result is for the next dial. */
   void refreshAddress(String nodeId, InetSocketAddress address) {
     boolean hasName =

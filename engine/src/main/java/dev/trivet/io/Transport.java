@@ -88,7 +88,7 @@ public final class Transport implements AutoCloseable {
 
   /** Sets where a node is dialed. A node that dialed this one is reachable without an address. */
   public void setAddress(String nodeId, InetSocketAddress address) {
-    network.getAddresses().put(nodeId, address);
+    network.getAddresses().merge(nodeId, address, AddressRefresher::chooseAddress);
   }
 
   /** Returns false for a client, such as a loader, which only dials. */
