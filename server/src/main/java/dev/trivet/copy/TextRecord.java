@@ -50,11 +50,15 @@ public final class TextRecord {
     return Arrays.equals(data, getStart(field), getEnd(field), text, 0, text.length);
   }
 
-  /** Returns whether the record starts with lower-case ASCII {@code letters}, in either case. */
+  /** Returns whether the record, after any blanks, starts with lower-case ASCII {@code letters}, in either case. */
   public boolean startsWithLetters(String letters) {
+    int start = 0;
+    while (start < length && isBlank(data, start, start + 1)) {
+      start++;
+    }
     int index = 0;
-    while (index < Math.min(length, letters.length())
-        && (data[index] | ('a' - 'A')) == letters.charAt(index)) {
+    while (index < Math.min(length - start, letters.length())
+        && (data[start + index] | ('a' - 'A')) == letters.charAt(index)) {
       index++;
     }
     return index == letters.length();

@@ -44,6 +44,8 @@ class AmbiguousTextTest extends LoadTestBase {
                             => --create         => a,b,c~1,0.1,1~2,0.2,~3,12,1~,12.3,2 => line 5 may be the total
           a text, b numeric => --threads=1      => a;b~x;1\u00a0000~y;+2\u202f000~z; -5e-1~Somme;2999,5 => line 5 may be the total
           a text, b int     => --threads=1      => a,b~x,\u22121~Total,\u22121 => line 3 may be the total
+                            => --create         => a,b,c~x,5,25%~y,15,75%~Total,20,100% => line 4 may be the total
+          a text, b text    => --threads=1      => a,b~x,$5~y,$20~  Total,$25  => line 4 may be the total
                             => --create         => a,b~,kg~x,1~y,2             => line 2 may be a row of units
                             => --create         => Ann,Oslo~Bob,Rome~Eve,Oslo  => recurs on line 3
                             => --create         => Ann,a@b.no~Bob,c@d.no       => has the format of the values
