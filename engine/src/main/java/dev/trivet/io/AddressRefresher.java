@@ -19,7 +19,8 @@ final class AddressRefresher {
 
   /** Returns {@code current}, unless it is a failed lookup of the name of {@code previous}. */
   static InetSocketAddress chooseAddress(InetSocketAddress previous, InetSocketAddress current) {
-    return current.equals(InetSocketAddress.createUnresolved(previous.getHostString(), previous.getPort()))
+    return current.equals(
+            InetSocketAddress.createUnresolved(previous.getHostString(), previous.getPort()))
         ? previous
         : current;
   }

@@ -50,7 +50,10 @@ public final class TextRecord {
     return Arrays.equals(data, getStart(field), getEnd(field), text, 0, text.length);
   }
 
-  /** Returns whether the record, after any blanks, starts with lower-case ASCII {@code letters}, in either case. */
+  /**
+   * Returns whether the record, after any blanks, starts with lower-case ASCII {@code letters}, in
+   * either case.
+   */
   public boolean startsWithLetters(String letters) {
     int start = 0;
     while (start < length && isBlank(data, start, start + 1)) {

@@ -5,10 +5,11 @@ import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * The {@code set_config} calls of one statement. Workers cannot change a session, so a call must be
@@ -16,11 +17,13 @@ import java.util.Set;
  */
 final class SettingAssignments {
   private final Set<Integer> allowedPositions = new HashSet<>();
-  private final List<Statement.SetSetting> assignments = new ArrayList<>();
+  private final SortedMap<Integer, Statement.SetSetting> assignments = new TreeMap<>();
+  private int selectListEnd;
 
   void allowInSelectList(Query query) {
     if (query.body() instanceof QueryBody.SelectBlock block) {
       for (QueryBody.SelectItem item : block.items()) {
+        selectListEnd = item.lastTokenPosition();
         if (item.expression() instanceof SqlExpression.FunctionCall call) {
           allowedPositions.add(call.position());
         }
@@ -33,10 +36,20 @@ final class SettingAssignments {
       throw SqlException.unsupported(
           "set_config other than as an item of a SELECT statement's select list", position);
     }
-    assignments.add(assignment);
+    assignments.put(position, assignment);
+  }
+
+  Optional<Statement.SetSetting> findLastBefore(String name, int position) {
+    if (position > selectListEnd) {
+      // The clauses after the select list are evaluated before it.
+      return Optional.empty();
+    }
+    return assignments.headMap(position).reversed().values().stream()
+        .filter(assignment -> assignment.name().equalsIgnoreCase(name))
+        .findFirst();
   }
 
   void applyAssignments(SessionState session) {
-    assignments.forEach(new SessionCommands(session)::execute);
+    assignments.values().forEach(new SessionCommands(session)::execute);
   }
 }

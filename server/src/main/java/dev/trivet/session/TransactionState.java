@@ -155,12 +155,14 @@ final class TransactionState {
   void setCharacteristic(Setting setting, @Nullable String value) {
     String previous = settings.getValue(setting);
     settings.setValue(setting, value, true);
-    if (setting.equals(ISOLATION)
+    if ((setting.equals(ISOLATION) || !settings.isOn(READ_ONLY))
         && getOpen().transaction != null
         && !previous.equals(settings.getValue(setting))) {
       throw new TrivetException(
           SqlState.ACTIVE_SQL_TRANSACTION,
-          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+          setting.equals(ISOLATION)
+              ? "SET TRANSACTION ISOLATION LEVEL must be called before any query"
+              : "transaction read-write mode must be set before any query");
     }
   }
 

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 /** Refuses rows that a report or a concatenation adds to the data: a second header, and a total. */
 final class ReportRowGuard {
   private static final Pattern TOTAL_LABEL = Pattern.compile("(?i)((grand )?totals?|sum):?");
-  private static final Pattern NUMBER = Pattern.compile("[-+\u2212\\p{Sc}\\h]*+[\\d.,'\\h]++[%\\p{Sc}]?");
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+\u2212\\p{Sc}\\h]*+[\\d.,'\\h]++[%\\p{Sc}]?");
 
   /** A spreadsheet's limit. A longer file is no report, and is spared the additions. */
   private static final int MAX_SUMMED_LINE_COUNT = 1 << 20;

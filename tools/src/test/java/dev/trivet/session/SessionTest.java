@@ -187,6 +187,23 @@ class SessionTest extends SqlClientTestBase {
   }
 
   @Test
+  void readsASettingThatAnEarlierItemAssigns() throws SQLException {
+    client.assertRows(
+        """
+        SELECT current_setting('statement_timeout'), set_config('Statement_Timeout', '60000', true),
+          current_setting('statement_timeout') WHERE current_setting('statement_timeout') = '30min'
+        """,
+        "30min|1min|1min");
+  }
+
+  @Test
+  void transactionStaysReadOnlyAfterItsFirstQuery() throws SQLException {
+    client.execute(
+        "BEGIN READ ONLY; SET TRANSACTION READ WRITE; SELECT 1; SET TRANSACTION READ ONLY");
+    client.assertError("SET TRANSACTION READ WRITE", "25001");
+  }
+
+  @Test
   void assignsSettingsWithSetConfig() throws SQLException {
     client.assertRows("SELECT set_config('statement_timeout', '60000', false)", "1min");
     client.assertRows("SELECT set_config('statement_timeout', '2min', true)", "2min");

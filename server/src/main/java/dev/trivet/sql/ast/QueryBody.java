@@ -27,7 +27,8 @@ public sealed interface QueryBody
 
     /** Returns {@code SELECT items FROM source}. */
     public static SelectBlock of(List<SqlExpression> items, FromItem source) {
-      List<SelectItem> selected = items.stream().map(item -> new SelectItem(item, null)).toList();
+      List<SelectItem> selected =
+          items.stream().map(item -> new SelectItem(item, null, 0)).toList();
       return new SelectBlock(
           false, List.of(), selected, List.of(source), null, List.of(), null, Map.of());
     }
@@ -48,5 +49,5 @@ public sealed interface QueryBody
   }
 
   /** One entry of a select list. */
-  record SelectItem(SqlExpression expression, @Nullable String alias) {}
+  record SelectItem(SqlExpression expression, @Nullable String alias, int lastTokenPosition) {}
 }

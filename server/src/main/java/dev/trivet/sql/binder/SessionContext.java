@@ -40,6 +40,11 @@ public interface SessionContext {
     throw SqlException.unsupported("set_config", position);
   }
 
+  /** Returns the value that a {@code set_config} before {@code position} gives the setting. */
+  default Optional<String> findAssignedSetting(String name, int position) {
+    return Optional.empty();
+  }
+
   VirtualTables getVirtualTables();
 
   /** Records that the statement reads a system table or a setting, which has no version. */

@@ -81,8 +81,9 @@ final class SessionFunctions {
     if (text.bytesValue() == null) {
       return text;
     }
+    String key = text.bytesValue().toString().toLowerCase(Locale.ROOT);
     Optional<String> value =
-        session.findSetting(text.bytesValue().toString().toLowerCase(Locale.ROOT));
+        session.findAssignedSetting(key, position).or(() -> session.findSetting(key));
     Constant allowed =
         expressions.evaluate(typing.castToBoolean(missingAllowed, "current_setting"), position);
     if (value.isEmpty() && allowed.equals(Constant.FALSE)) {

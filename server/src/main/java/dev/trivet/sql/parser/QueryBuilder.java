@@ -248,11 +248,13 @@ final class QueryBuilder {
 
   private SelectItem buildSelectItem(SelectItemContext item) {
     if (item.expression() == null) {
-      return new SelectItem(new SqlExpression.Star(List.of(), getPosition(item)), null);
+      return new SelectItem(
+          new SqlExpression.Star(List.of(), getPosition(item)), null, getPosition(item));
     }
     return new SelectItem(
         expressions.build(item.expression()),
-        Tokens.getOptionalName(item.label() == null ? item.identifier() : item.label()));
+        Tokens.getOptionalName(item.label() == null ? item.identifier() : item.label()),
+        getPosition(item.getStop()));
   }
 
   FromItem buildFromItem(FromItemContext item) {
