@@ -26,6 +26,7 @@ final class MorselQueue {
   private final int laneCount;
   private final long budgetBytes;
   private final Deque<RowGroupRead> rowGroups = new ArrayDeque<>();
+  private final CompletableFuture<Void> scanEnd = new CompletableFuture<>();
   private long metadataBytes;
   private long pageCount;
   private int openReaderCount;
@@ -51,7 +52,15 @@ final class MorselQueue {
       readAhead.close(); // The caller has no reader to close, and the budget is shared.
       throw e;
     }
-    var _ = diskLag.thenRunAsync(this::moveToReplicas, Thread::startVirtualThread);
+    // diskLag outlives the scan. anyOf removes its reference to this queue once scanEnd completes.
+    var _ =
+        CompletableFuture.anyOf(diskLag, scanEnd)
+            .thenRun(
+                () -> {
+                  if (!scanEnd.isDone()) {
+                    Thread.startVirtualThread(this::moveToReplicas);
+                  }
+                });
   }
 
   /** Returns the next morsel, whose bytes may not have arrived yet, or null at the end. */
@@ -82,6 +91,7 @@ final class MorselQueue {
     if (--openReaderCount == 0) {
       readAhead.close();
       rowGroups.clear();
+      scanEnd.complete(null);
     }
   }
 

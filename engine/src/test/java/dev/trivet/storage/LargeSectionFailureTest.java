@@ -127,6 +127,18 @@ class LargeSectionFailureTest {
     }
   }
 
+  /** An attempt has one such future, and may run a scan for each bucket and union branch. */
+  @Test
+  void closedScanIsNotRetainedByTheDiskLagFuture() {
+    CompletableFuture<Void> diskLag = new CompletableFuture<>();
+    List<BatchReader> readers = openScan("a", diskLag);
+    List<BatchReader> laterReaders = openScan("a", diskLag);
+    readers.forEach(BatchReader::close);
+    assertThat(diskLag.getNumberOfDependents()).isOne();
+    laterReaders.forEach(BatchReader::close);
+    assertThat(diskLag.getNumberOfDependents()).isZero();
+  }
+
   @Test
   void aScanSurvivesARewriteAndAFailedDisk() {
     List<BatchReader> readers = openScan("a", new CompletableFuture<>());
