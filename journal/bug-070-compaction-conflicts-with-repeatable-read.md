@@ -25,10 +25,22 @@ disjoint. No client can tell that from an overlap.
 compaction. Storing each row's first position too would need no comparison of values, but that column hardly compresses.
 
 **Cost.** Each merged load stores two hidden columns, which queries do not read. The label is constant unless the
-sources have labels. The origin needs about log2(n) bits a row where the rows of n loads interleave (an estimate).
+sources have labels. The origin needs about log2(n) bits a row where the rows of n loads interleave. That
+dominates a table which compresses well: a tester measured a merged one that was seven times larger, 874 against 124 KB.
+The fix of bug 420 does not change that. After it, 2 million integers from eight loads took 2,385 KB against 1,629 KB
+at 259d100 if the loads' ranges interleaved, and 1,635 KB if they did not.
 `StoredColumns` has one more field in catalog format 5. Under `REPEATABLE READ`, each row change reads the catalog up to
 two more times. One that translates scans the replaced loads twice and the newly merged ones once, with all columns, and
 reports a conflict at once instead of at the commit.
+
+A tester measured 12 s for a translated deletion with 1,600 columns. These are three alternating runs on two worker
+processes of 48 MB, at a load average of 110 to 160 on 32 cores; the last cell's runs came later, in a row.
+
+| Seconds for a translated `DELETE` and its commit | Before the fix of bug 420 | After |
+|---|---|---|
+| 100 of 1,000 rows with 1,600 columns, just after the start | 28.2, 24.4, 25.8 | 6.6, 7.3, 4.1 |
+| One of 3 million narrow rows, integer key | 0.85, 0.51, 0.80 | 1.10, 0.75, 0.51 |
+| The same, text key | 0.45, 0.74, 0.64 | 0.52, 0.46, 0.66 |
 
 **Tests.** `CompactionIsolationTest.repeatableReadUpdatesRowsThatARewriteHasMoved`, and
 `repeatableReadUpdatesRowsThatWereMergedWithNewerOnes`, which fails without the translation. `AddressTranslationTest`

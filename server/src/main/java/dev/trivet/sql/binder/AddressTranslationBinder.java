@@ -5,6 +5,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.HiddenColumn;
 import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.TableStatistics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import java.util.stream.IntStream;
  */
 record AddressTranslationBinder(
     BindContext context, Table deletions, Table oldRows, Table newRows) {
+  private static final long MAX_MEAN_FILTER_KEY_BYTES = 256;
+
   /** {@code filter_key} is redundant, but gives the scan a runtime filter. */
   private static final String RANKS_QUERY =
       """
@@ -75,24 +78,29 @@ record AddressTranslationBinder(
         .bindQuery(SqlParser.parseQuery(sql), Scope.EMPTY.withCommonTables(scans));
   }
 
-  /** Reduces each row to columns of bounded size, which the joins and windows can buffer. */
+  /** Reduces each row to a few short columns, which the joins and windows can buffer. */
   private String formatRowsQuery(String relationName) {
     TableLayout layout = oldRows.layout();
-    List<DataType> types = layout.getTypes();
     return """
         SELECT origin_id, %s AS filter_key, digest_row(label_id%s) AS row_digest,
           section_key, load_id, word_index, row_bits
         FROM %s"""
         .formatted(
             layout.keyIndexes().stream()
-                .filter(index -> !types.get(index).isString())
+                .filter(this::hasShortValues)
                 .map(AddressTranslationBinder::getColumnName)
                 .findFirst()
                 .orElse("label_id"),
-            IntStream.range(0, types.size())
+            IntStream.range(0, layout.columns().size())
                 .mapToObj(index -> ", " + getColumnName(index))
                 .collect(Collectors.joining()),
             relationName);
+  }
+
+  private boolean hasShortValues(int columnIndex) {
+    TableStatistics statistics = oldRows.statistics();
+    return statistics.columns().get(columnIndex).valueBytes()
+        <= MAX_MEAN_FILTER_KEY_BYTES * statistics.rowCount();
   }
 
   /** Names the table's columns by index, because a user's column may have a hidden one's name. */
