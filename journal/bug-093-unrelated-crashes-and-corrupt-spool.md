@@ -20,7 +20,12 @@ that scripts search for.
 
 **What remains.** The marker does not name a statement: the thread whose allocation fails need not be the one that filled the heap.
 So a statement that runs beside two such crashes gets 58000 too, as at 259d100. A worker that has not returned has given no
-evidence, and counts.
+evidence, and counts. If its report decides, because one crash is confirmed, the statement waits up to 15 s for it
+(`QueryRestartTest.queryOutlastsOneCrashAndAKillOfAWorkerThatReturns`, which fails without the wait).
+
+Without evidence about statements, only running them apart tells the cause from the others. Both ways were rejected without a trial. After the second
+crash, it lets the cause end a third worker. After the first exit, it makes short queries wait for long ones after every `kill -9`, where a restart
+without delay is promised.
 
 **Cost.** Two files in a worker's first data directory, and a field in the heartbeat. A restart waits for one ping, for at most 1 s.
 

@@ -11,6 +11,9 @@ import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -163,12 +166,54 @@ class QueryRestartTest extends ClusterFixture {
     }
   }
 
+  /** The coordinator dials a socket that never answers, so its ping cannot show the exit. */
+  @Test
+  void crashCountsAlthoughThePingAfterItTimesOut() throws SQLException, IOException {
+    try (SqlClient client = startLoadedCluster(3, 100);
+        ServerSocket silentSocket = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      stopInTurn(
+          "worker-0",
+          "worker-1",
+          nodeId -> {
+            if (nodeId.equals("worker-0")) { cluster
+                .getNode("coordinator-0")
+                .getTransport()
+                .setAddress(nodeId, (InetSocketAddress) silentSocket.getLocalSocketAddress()); }
+            crashWorker(nodeId);
+          });
+      assertEndsAfterTwoCrashes(client, List.of("worker-0", "worker-1"));
+    }
+  }
+
   @Test
   void queryOutlastsTwelveUnrelatedCrashes() throws SQLException {
     try (SqlClient client = startLoadedCluster(3, 100)) {
       stopInTurn("worker-0", "worker-1", cluster::killNode);
       client.assertRows(QUERY, "5050");
       assertThat(failedAttemptIds).hasSize(STOP_COUNT);
+    }
+  }
+
+  @Test
+  void queryOutlastsOneCrashAndAKillOfAWorkerThatReturns() throws SQLException {
+    try (SqlClient client = startLoadedCluster(3, 100)) {
+      CompletableFuture<Void> kill = new CompletableFuture<>();
+      stopInTurn(
+          "worker-0",
+          "worker-1",
+          nodeId -> {
+            if (failedAttemptIds.size() == 1) {
+              crashWorker(nodeId);
+            } else if (failedAttemptIds.size() == 2) {
+              intercept("worker-0", RunFragment.class, _ -> {});
+              cluster.killNode(nodeId);
+              kill.complete(null);
+            }
+          });
+      CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(QUERY));
+      Futures.await(kill);
+      cluster.startNode("worker-1");
+      assertThat(rows.join()).containsExactly("5050");
     }
   }
 

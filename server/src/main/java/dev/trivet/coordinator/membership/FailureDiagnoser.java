@@ -108,7 +108,8 @@ public final class FailureDiagnoser {
     return transport.getPeerIncarnation(worker.getNodeId()) == worker.incarnation();
   }
 
-  private boolean isMissing(WorkerStatus worker) {
+  /** Returns whether the process of {@code worker} is disconnected and announced no shutdown. */
+  public boolean isMissing(WorkerStatus worker) {
     return !isConnected(worker) && !stoppedIncarnations.contains(worker.incarnation());
   }
 

@@ -6,10 +6,12 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.node.NodeState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Stops the restarts of a query that may be what ends the workers' processes. An exit without a
@@ -19,12 +21,30 @@ final class CrashCounter {
   /** Workers that fail together, as with their host, cost a query only one run. */
   private static final int MAX_CRASHED_RUN_COUNT = 2;
 
-  /**
-   * The end of a process that was running the query.
-   *
-   * @param isConfirmed whether the next process has reported a cause that may be a statement's
-   */
-  private record Crash(WorkerStatus worker, int runIndex, boolean isConfirmed) {}
+  /** Long enough for a supervisor to restart a worker. */
+  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private enum Evidence {
+    /** The connection is lost, and a new one was neither made nor refused in time. Not counted. */
+    DISCONNECTED,
+    /** The process has ended. */
+    EXITED,
+    /** The next process has reported a cause that may be a statement's. */
+    CONFIRMED
+  }
+
+  /** The possible end of a process that was running the query. */
+  private record Crash(WorkerStatus worker, int runIndex, Evidence evidence) {
+    boolean isConfirmed() {
+      return evidence == Evidence.CONFIRMED;
+    }
+
+    boolean hasExited() {
+      return evidence != Evidence.DISCONNECTED;
+    }
+  }
 
   private final QueryRunner runner;
   private final Set<Long> seenIncarnations = new HashSet<>();
@@ -48,24 +68,43 @@ final class CrashCounter {
       }
     }
     List<WorkerStatus> candidates = suspects.stream().filter(worker -> !isSilent(worker)).toList();
-    for (WorkerStatus worker : runner.diagnoser.findCrashedWorkers(candidates)) {
-      suspects.remove(worker);
-      crashes.add(new Crash(worker, runCount, false));
+    List<WorkerStatus> exitedWorkers = runner.diagnoser.findCrashedWorkers(candidates);
+    for (WorkerStatus worker : candidates) {
+      boolean hasExited = exitedWorkers.contains(worker);
+      if (hasExited || runner.diagnoser.isMissing(worker)) {
+        suspects.remove(worker);
+        crashes.add(new Crash(worker, runCount, hasExited ? Evidence.EXITED : Evidence.DISCONNECTED));
+      }
     }
     runCount++;
   }
 
-  /** Throws if no further run is allowed. */
+  /** Throws if no further run is allowed. May first wait for the worker whose report decides. */
   void checkLimit() {
-    List.copyOf(crashes).stream().filter(crash -> !crash.isConfirmed).forEach(this::reviewCrash);
-    if (crashes.stream().map(Crash::runIndex).distinct().count() >= MAX_CRASHED_RUN_COUNT) {
+    long deadlineNanos = runner.clock.getNanoTime() + RETURN_TIMEOUT.toNanos();
+    reviewCrashes();
+    while (countRuns(_ -> true) >= MAX_CRASHED_RUN_COUNT
+        && countRuns(Crash::isConfirmed) == MAX_CRASHED_RUN_COUNT - 1
+        && runner.clock.getNanoTime() - deadlineNanos < 0) {
+      runner.clock.sleep(POLL_INTERVAL);
+      reviewCrashes();
+    }
+    if (countRuns(Crash::hasExited) >= MAX_CRASHED_RUN_COUNT) {
       String nodeIds =
-          crashes.stream().map(crash -> crash.worker.getNodeId()).sorted().collect(joining(", "));
+          crashes.stream().filter(Crash::hasExited).map(crash -> crash.worker.getNodeId()).sorted().collect(joining(", "));
       throw new TrivetException(
           SqlState.SYSTEM_ERROR,
           "the statement is not run again, because the processes of %s crashed while they ran it; see their logs"
               .formatted(nodeIds));
     }
+  }
+
+  private long countRuns(Predicate<Crash> isCounted) {
+    return crashes.stream().filter(isCounted).map(Crash::runIndex).distinct().count();
+  }
+
+  private void reviewCrashes() {
+    List.copyOf(crashes).stream().filter(crash -> !crash.isConfirmed()).forEach(this::reviewCrash);
   }
 
   /** Confirms or forgets {@code crash} if its worker has returned. */
@@ -77,7 +116,7 @@ final class CrashCounter {
     if (current.incarnation() != crash.worker.incarnation()) {
       crashes.remove(crash);
       if (current.followsCrash()) {
-        crashes.add(new Crash(crash.worker, crash.runIndex, true));
+        crashes.add(new Crash(crash.worker, crash.runIndex, Evidence.CONFIRMED));
       }
     } else if (runner.diagnoser.isConnected(crash.worker)) {
       // The network refused connections to a process that still runs.
