@@ -16,6 +16,10 @@ spills. After 10 s, `MemoryPreemptor` now ends the largest attempt, and the coor
 grant. That costs the query the attempt, and a spill. Giving the seal the pool's headroom was rejected without a trial: operators need it in order to
 spill, and would fail with 53200. A seal that does not fit even an idle pool used to wait while any query held a byte; it now ignores
 queries that hold 1/8 of the pool in all. `MemoryPreemptionTest` shows the first, and `MemoryPoolTest.backgroundWorkDoesNotWaitForSmallQueries` the second.
+`preemptedQueryReturnsExactRows` checks the answer.
+
+Loads cannot starve a query this way. Each preemption at least halves its grant, none follows once that is 1/8 of the pool, and none counts toward
+the limit on restarts. On two worker processes, a join of 51 s took 75 s beside back-to-back loads, with one preemption and the same answer.
 
 **Rows of megabytes in exchanges.** Queues were limited by their number of blocks, and an oversized row is one block: four on each
 edge of a broadcast, and 16 or more for each lane of a local exchange. No budget counted them. `OversizedBlocks` now charges each

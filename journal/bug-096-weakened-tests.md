@@ -9,12 +9,12 @@ measured at 19 MB/s for 50, because its seek time could only triple. The bound n
 exact count again. `ScanSampleTest` fails without the interrupt checks. The five fault test classes that 90e73e0 moved
 to `--all` run in `./trivet test` again.
 
-**Missing errors.** `FailureClassifier` excused one whenever an operand failed by itself. It now also requires a NULL operand, or a
-construct that can leave an operand or row unneeded, in the shrunk script. It does not check that the construct covers the failing
-operand. `ScriptTesterTest.reportsAMissingErrorThatPostgresqlRaisesUnderEveryPlan` failed before.
+**Missing errors.** `FailureClassifier` excused one whenever an operand failed by itself. It now requires that a construct around that operand
+can skip it, or has a NULL operand (`SkippedOperands`). A first fix accepted such a construct anywhere in the script. `FailureClassifierTest` has both cases.
 
-**The test of 105363f.** `CatalogRecoveryTest.coordinatorWithPurgedLogRecoversFromUnreadableSnapshots` still passes without that commit's
-check, because the later `HistoryGuard` refuses the same log. Without both, it does not pass: the coordinator never recovers, the test
-gives up after 60 s, and the cluster's shutdown then hangs.
+**The test of 105363f.** `CatalogRecoveryTest.coordinatorWithPurgedLogRecoversFromUnreadableSnapshots` passes without that commit's
+check, because the later `HistoryGuard` refuses the same log. `gapBeforeThePurgedLogIsDetectedWithoutAHistoryFile` deletes the file on which that guard
+depends, and fails without the check: the coordinator starts.
 
-`ScriptTesterTest.reportsAMissingErrorBesideAnUnrelatedConditional` shows the remaining case, as an expected failure.
+**The spool's files.** When the spool got a parity file, `QueryRecoveryTest` lost its check that there is only one file. It now requires exactly
+two, and that the one which it damages is the larger.

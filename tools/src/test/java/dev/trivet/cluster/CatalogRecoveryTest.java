@@ -9,6 +9,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFile;
 import dev.trivet.io.Futures;
+import dev.trivet.storage.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,6 +90,24 @@ class CatalogRecoveryTest extends ClusterFixture {
     cluster.startNode(followerId);
     assertTableNames("t");
     assertThat(listFiles(followerId, ".*/catalog.corrupt/.*")).isNotEmpty();
+  }
+
+  /** Without a history file, only the gap before the log shows that entries are missing. */
+  @Test
+  void gapBeforeThePurgedLogIsDetectedWithoutAHistoryFile() throws IOException {
+    startCluster(1, 1);
+    createTable("coordinator-0", "t");
+    purgeFirstSegment();
+    killCoordinators();
+    truncateSnapshots("coordinator-0");
+    Files.deleteIfExists(
+        cluster
+            .getConfig("coordinator-0")
+            .dataDirectories()
+            .getFirst()
+            .resolve(HistoryFile.FILE_NAME));
+
+    assertFails(SqlState.IO_ERROR, "adjoin", () -> cluster.startNode("coordinator-0"));
   }
 
   @Test

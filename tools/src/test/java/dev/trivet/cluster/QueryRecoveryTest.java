@@ -339,7 +339,10 @@ class QueryRecoveryTest extends ClusterFixture {
       statement.setFetchSize(10_000);
       ResultSet rows =
           statement.executeQuery("SELECT md5(i::TEXT) FROM generate_series(1, 200000) i");
-      Path dataFile = listTemporaryFiles("coordinator-0").getFirst();
+      List<Path> files = listTemporaryFiles("coordinator-0");
+      assertThat(files).as("the spool's data file and parity file").hasSize(2);
+      Path dataFile = files.getFirst();
+      assertThat(dataFile.toFile().length()).isGreaterThan(files.getLast().toFile().length());
       Random random = new Random(0);
       for (int index = 0; index < corruptionCount; index++) {
         assertThat(corruption.corruptFile(dataFile, random)).isTrue();

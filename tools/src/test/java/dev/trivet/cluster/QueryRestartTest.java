@@ -175,10 +175,12 @@ class QueryRestartTest extends ClusterFixture {
           "worker-0",
           "worker-1",
           nodeId -> {
-            if (nodeId.equals("worker-0")) { cluster
-                .getNode("coordinator-0")
-                .getTransport()
-                .setAddress(nodeId, (InetSocketAddress) silentSocket.getLocalSocketAddress()); }
+            if (nodeId.equals("worker-0")) {
+              cluster
+                  .getNode("coordinator-0")
+                  .getTransport()
+                  .setAddress(nodeId, (InetSocketAddress) silentSocket.getLocalSocketAddress());
+            }
             crashWorker(nodeId);
           });
       assertEndsAfterTwoCrashes(client, List.of("worker-0", "worker-1"));

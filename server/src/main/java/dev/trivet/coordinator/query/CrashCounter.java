@@ -73,7 +73,8 @@ final class CrashCounter {
       boolean hasExited = exitedWorkers.contains(worker);
       if (hasExited || runner.diagnoser.isMissing(worker)) {
         suspects.remove(worker);
-        crashes.add(new Crash(worker, runCount, hasExited ? Evidence.EXITED : Evidence.DISCONNECTED));
+        crashes.add(
+            new Crash(worker, runCount, hasExited ? Evidence.EXITED : Evidence.DISCONNECTED));
       }
     }
     runCount++;
@@ -91,7 +92,11 @@ final class CrashCounter {
     }
     if (countRuns(Crash::hasExited) >= MAX_CRASHED_RUN_COUNT) {
       String nodeIds =
-          crashes.stream().filter(Crash::hasExited).map(crash -> crash.worker.getNodeId()).sorted().collect(joining(", "));
+          crashes.stream()
+              .filter(Crash::hasExited)
+              .map(crash -> crash.worker.getNodeId())
+              .sorted()
+              .collect(joining(", "));
       throw new TrivetException(
           SqlState.SYSTEM_ERROR,
           "the statement is not run again, because the processes of %s crashed while they ran it; see their logs"

@@ -1,7 +1,6 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.Table;
-import dev.trivet.columnar.DataType;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.HiddenColumn;
 import dev.trivet.storage.TableLayout;
