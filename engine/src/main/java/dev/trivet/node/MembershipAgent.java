@@ -1,5 +1,6 @@
 package dev.trivet.node;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.TrivetException;
@@ -46,6 +47,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final RateService rateService;
   private final HistoryFile historyFile;
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
+  private final Map<String, Long> absenceIdsByCoordinator = new ConcurrentHashMap<>();
   private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, NodeAddress> addressesByIncarnation = new ConcurrentHashMap<>();
   private final PeriodicTask heartbeats;
@@ -182,7 +184,13 @@ public final class MembershipAgent implements AutoCloseable {
     if (unreachableIds.remove(coordinatorId)) {
       LOG.info("connected to {}", coordinatorId);
     }
-    if (lastReplies.put(coordinatorId, reply) == null) {
+    boolean wasAbsent =
+        reply.absenceId() != 0
+            && !Objects.equals(absenceIdsByCoordinator.put(coordinatorId, reply.absenceId()), reply.absenceId());
+    if (wasAbsent) {
+      caughtUp = false;
+    }
+    if (lastReplies.put(coordinatorId, reply) == null || wasAbsent) {
       // The coordinator admits this worker only after a reply has been echoed.
       triggerHeartbeats();
     }

@@ -30,7 +30,7 @@ public final class NodeMessages {
    *     have none but store loads
    * @param sequence increases, because calls may overtake each other
    * @param rates null until the worker has been calibrated
-   * @param caughtUp the last value of {@link SetCaughtUp}
+   * @param caughtUp the last value of {@link SetCaughtUp}, or false after a later absence
    * @param idle whether the next heartbeat may take {@link #IDLE_INTERVAL_COUNT} intervals
    * @param lastReply proves that the coordinator's messages reach the worker too
    */
@@ -47,8 +47,12 @@ public final class NodeMessages {
     public static final int IDLE_INTERVAL_COUNT = 5;
   }
 
-  /** The time on one coordinator's failure detector. */
-  public record HeartbeatReply(long coordinatorIncarnation, long tick) {}
+  /**
+   * The time on one coordinator's failure detector.
+   *
+   * @param absenceId names the last period in which its loads may have omitted the worker, or is 0
+   */
+  public record HeartbeatReply(long coordinatorIncarnation, long tick, long absenceId) {}
 
   /** Any node answers it on its event loop, however busy its lanes are. */
   public record Ping() implements Request<Boolean> {}

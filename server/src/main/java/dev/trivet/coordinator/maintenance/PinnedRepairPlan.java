@@ -73,7 +73,7 @@ final class PinnedRepairPlan {
         });
   }
 
-  /** Returns the members that lack a section, or whose copy a coordinator does not know of. */
+  /** Returns the workers that lack a section, or whose copy a coordinator does not know of. */
   Set<String> getLaggingNodeIds() {
     return laggingNodeIds;
   }
@@ -118,6 +118,8 @@ final class PinnedRepairPlan {
     List<String> current = map.getReplicas(bucket);
     List<String> kept =
         current.stream().filter(id -> holders.contains(id) || isTemporarilyDown(id)).toList();
+    // Also a retiring worker, which gets no copy: its state tells when its partners may stop.
+    current.stream().filter(id -> !holders.contains(id)).forEach(laggingNodeIds::add);
     // A retiring worker is not spare before the load is released, so its copy counts.
     if (kept.equals(current)
         && (current.equals(placement.getReplicas(bucket)) || !separation.isOnOneHost(current))) {

@@ -198,7 +198,10 @@ final class HeartbeatMonitor implements Membership {
       WorkerEntry entry = workers.get(nodeId);
       if (entry == null || entry.description.incarnation() != worker.incarnation()) {
         entry = new WorkerEntry(worker);
-        workers.put(nodeId, entry);
+        // A coordinator's own restart is no absence of the workers that reconnect in time.
+        if (workers.put(nodeId, entry) != null || tick > timeoutTicks) {
+          entry.recordAbsence();
+        }
       }
       entry.copyReport(heartbeat);
       HeartbeatReply echo = heartbeat.lastReply();
@@ -207,7 +210,7 @@ final class HeartbeatMonitor implements Membership {
         int skippedTicks = heartbeat.idle() ? 2 * (Heartbeat.IDLE_INTERVAL_COUNT - 1) : 0;
         acceptEcho(entry, echo.tick() + skippedTicks);
       }
-      return new HeartbeatReply(transport.getIncarnation(), tick);
+      return new HeartbeatReply(transport.getIncarnation(), tick, entry.absenceId);
     }
   }
 
@@ -302,6 +305,7 @@ final class HeartbeatMonitor implements Membership {
         if (condition.test(entry)) {
           failed.add(createStatus(entry, Map.of()));
           transition.accept(entry);
+          entry.recordAbsence();
         }
       }
       updateStability();

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.membership;
 
+import java.util.concurrent.ThreadLocalRandom;
 import dev.trivet.io.NodeRates;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.WorkerDescription;
@@ -30,6 +31,7 @@ final class WorkerEntry {
   long aliveTick;
   long suspectUntilTick;
   long suspectTickCount;
+  long absenceId;
   boolean caughtUp;
   @Nullable NodeRates rates;
 
@@ -53,11 +55,18 @@ final class WorkerEntry {
     return isConnected() && !isVerified() && clusterId == CatalogHistory.UNKNOWN_CLUSTER_ID;
   }
 
+  /** Loads may now omit the worker, so it needs a new verdict of the leader to be ready. */
+  void recordAbsence() {
+    absenceId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    caughtUp = false;
+  }
+
   void copyReport(Heartbeat heartbeat) {
     if (heartbeat.sequence() > sequence) {
       sequence = heartbeat.sequence();
       clusterId = heartbeat.clusterId();
-      caughtUp = heartbeat.caughtUp();
+      long echoedAbsenceId = heartbeat.lastReply() == null ? 0 : heartbeat.lastReply().absenceId();
+      caughtUp = heartbeat.caughtUp() && echoedAbsenceId == absenceId;
       rates = heartbeat.rates() == null ? rates : heartbeat.rates();
     }
   }

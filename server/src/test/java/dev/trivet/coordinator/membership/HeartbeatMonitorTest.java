@@ -118,6 +118,18 @@ class HeartbeatMonitorTest {
         .containsExactly(0.2, 0.2, 0.2);
   }
 
+  @Test
+  void readmittedWorkerIsReadyOnlyAfterItHasEchoedItsAbsence() {
+    HeartbeatReply oldReply = sendHeartbeat(WORKER, null);
+    monitor.acceptDisconnect("w", "its connection is closed");
+    HeartbeatReply newReply = sendHeartbeat(WORKER, oldReply);
+    monitor.admitWorker(WORKER, new NodeRates(List.of(1.0), 1, 1));
+    assertThat(getState()).isEqualTo(NodeState.CATCHING_UP);
+
+    sendHeartbeat(WORKER, newReply);
+    assertThat(getState()).isEqualTo(NodeState.READY);
+  }
+
   private int countExcludedTicks() {
     monitor.reportSuspect("w", "its data path is cut");
     int tickCount = 0;

@@ -194,6 +194,21 @@ class MoveSpaceTest {
     assertThat(describeLoad(holderId, SKEWED_LOAD_ID).buckets().stream()).containsExactly(0);
   }
 
+  @Test
+  void emptiedRetiringWorkerLagsWhileAPinnedLoadHasOneCopy() {
+    storeLoads(1, 0.1);
+    files.removeIf(file -> file.nodeId.equals("w2"));
+    placement = placement.withNodes(createNodes(2));
+    CatalogSnapshot snapshot = createSnapshot();
+    StoredLoad load = snapshot.getTable(1).loads().getFirst();
+    ClusterInventory inventory = createInventory();
+    PinnedRepairPlan plan =
+        new PinnedRepairPlan(
+            new PinnedLoads.PinnedLoad(load.loadId(), load.buckets(), load.replicaMapId(), load.storedBytes()),
+            mapsByLoad.get(load.loadId()), true, placement, inventory, Set.of(), new MoveSpace(snapshot, inventory));
+    assertThat(plan.getLaggingNodeIds()).contains("w2");
+  }
+
   private static LongStream streamSectionBytes(long loadId, BucketSet buckets) {
     return buckets.stream()
         .mapToLong(
