@@ -1,6 +1,5 @@
 package dev.trivet.node;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.TrivetException;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -186,7 +186,8 @@ public final class MembershipAgent implements AutoCloseable {
     }
     boolean wasAbsent =
         reply.absenceId() != 0
-            && !Objects.equals(absenceIdsByCoordinator.put(coordinatorId, reply.absenceId()), reply.absenceId());
+            && !Objects.equals(
+                absenceIdsByCoordinator.put(coordinatorId, reply.absenceId()), reply.absenceId());
     if (wasAbsent) {
       caughtUp = false;
     }

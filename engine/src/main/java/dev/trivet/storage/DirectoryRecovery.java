@@ -5,6 +5,7 @@ import static dev.trivet.storage.SectionDirectory.UNCHECKED_BYTES;
 
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.TimeSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +69,7 @@ record DirectoryRecovery(StripedFile file, IoAccount account) {
     List<byte[]> corrections = new ArrayList<>();
     if (!isIntact(suffix)) {
       for (int index = findDirectoryStart(suffix); index < suffix.length; index++) {
+        TimeSlice.checkpoint();
         byte[] candidate = suffix.clone();
         for (int value = Byte.MIN_VALUE; value <= Byte.MAX_VALUE; value++) {
           candidate[index] = (byte) value;

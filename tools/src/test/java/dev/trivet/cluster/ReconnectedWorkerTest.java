@@ -33,7 +33,8 @@ class ReconnectedWorkerTest extends LoadFixture {
     try {
       cluster.healNetwork();
       InProcessCluster.waitUntil("the worker is up", () -> membership.isUp(WORKER_ID));
-      assertThat(membership.findWorker(WORKER_ID).orElseThrow().state()).isNotEqualTo(NodeState.READY);
+      assertThat(membership.findWorker(WORKER_ID).orElseThrow().state())
+          .isNotEqualTo(NodeState.READY);
     } finally {
       roundPermission.complete(null);
     }

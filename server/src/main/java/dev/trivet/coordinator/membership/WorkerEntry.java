@@ -1,11 +1,11 @@
 package dev.trivet.coordinator.membership;
 
-import java.util.concurrent.ThreadLocalRandom;
 import dev.trivet.io.NodeRates;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.NodeState;
 import dev.trivet.storage.CatalogHistory;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a worker. {@link HeartbeatMonitor}'s lock guards the fields. */

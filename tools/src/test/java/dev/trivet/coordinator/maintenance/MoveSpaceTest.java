@@ -204,8 +204,14 @@ class MoveSpaceTest {
     ClusterInventory inventory = createInventory();
     PinnedRepairPlan plan =
         new PinnedRepairPlan(
-            new PinnedLoads.PinnedLoad(load.loadId(), load.buckets(), load.replicaMapId(), load.storedBytes()),
-            mapsByLoad.get(load.loadId()), true, placement, inventory, Set.of(), new MoveSpace(snapshot, inventory));
+            new PinnedLoads.PinnedLoad(
+                load.loadId(), load.buckets(), load.replicaMapId(), load.storedBytes()),
+            mapsByLoad.get(load.loadId()),
+            true,
+            placement,
+            inventory,
+            Set.of(),
+            new MoveSpace(snapshot, inventory));
     assertThat(plan.getLaggingNodeIds()).contains("w2");
   }
 
