@@ -43,3 +43,7 @@ SELECT rate, rate IN (count(*), 0.1), rate IN (max(id), 0.1) FROM compared_items
 --> 0.3|f|f
 --> NULL|NULL|NULL
 DROP TABLE compared_items;
+-- A star reads columns, and the keys of a window do not.
+SELECT rate IN (row_number() OVER (ORDER BY id), 0.1), rate IN ((SELECT o.*), 0.1), rate IN (sum(id) OVER (), 0.1)
+FROM (SELECT 1 AS id, 0.1::real AS rate) d, (SELECT 5 AS z) o;
+--> t|f|f

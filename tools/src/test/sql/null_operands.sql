@@ -13,3 +13,5 @@ SELECT translate(format('%s', 1 / 0), NULL, 'a');
 --> ERROR 22012: division by zero
 SELECT CASE '1 eon'::text::interval WHEN CASE WHEN false THEN interval '1 day' END THEN 1 ELSE 2 END;
 --> 2
+SELECT CASE make_timestamptz(2024, 3, 10, 3, 30, -1.25) WHEN NULL THEN 1 ELSE 2 END;
+--> 2

@@ -59,6 +59,11 @@ SELECT id, CASE WHEN id < 0 THEN (SELECT max(1 / quantity) FROM cte_items) WHEN 
 --> 2|NULL
 --> 3|12
 --> 4|12
+-- One use is in FROM, and one in a correlated subquery.
+WITH ranked AS (SELECT id, rank() OVER (ORDER BY id * 2) AS n FROM cte_items)
+SELECT sum((SELECT max(6 / (n - 1)) FROM ranked r WHERE r.id = i.id)) FROM cte_items i WHERE weight > 1 UNION ALL SELECT max(n) FROM ranked;
+--> 11
+--> 4
 -- A written DISTINCT is not the domain of a use.
 WITH total AS (SELECT id, sum(weight / quantity) AS ratio FROM cte_items GROUP BY id)
 SELECT count(CASE WHEN id < 0 THEN (SELECT max(ratio) FROM total) WHEN id > 9 THEN (SELECT min(ratio) FROM total JOIN (SELECT DISTINCT id FROM cte_items) d USING (id)) END) FROM cte_items;

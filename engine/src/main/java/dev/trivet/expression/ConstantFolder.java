@@ -28,7 +28,14 @@ import java.util.stream.Stream;
 public final class ConstantFolder {
   /** Functions that can fail, and that PostgreSQL does not fold because they depend on settings. */
   private static final Set<String> STABLE_FUNCTIONS =
-      Set.of("format", "parse_text", "to_char", "to_date", "to_number", "to_timestamp");
+      Set.of(
+          "format",
+          "make_timestamptz",
+          "parse_text",
+          "to_char",
+          "to_date",
+          "to_number",
+          "to_timestamp");
 
   private ConstantFolder() {}
 
