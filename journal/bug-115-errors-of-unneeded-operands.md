@@ -15,4 +15,5 @@ The change was also incomplete: it guessed from types which functions PostgreSQL
 **Fixed: where only Trivet failed.** 30,000 generated expressions had four such statements, all of one kind: `NULL - to_date('x', 'DD')`.
 PostgreSQL does not fold a stable function, and drops it beside a NULL. `ConstantFolder` now does the same.
 
-**Test.** `null_operands.sql` has those four. `OpenBugsTest` has the missing error as an expected failure.
+**Test.** `null_operands.sql` has those four, and a `make_timestamptz` from seed 82004026. It fails with either fix reverted.
+`OpenBugsTest` has the missing error as an expected failure.

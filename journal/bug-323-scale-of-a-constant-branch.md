@@ -18,4 +18,4 @@ with nodes (`FoldingMarkers`). `FoldingBarriers` names the columns of the subque
 under a hash aggregate, and a `numeric(5,2)` with `enable_hashagg = off`. Trivet takes the type without modifiers there, which rounds nothing.
 
 **Test.** `folded_types.sql`. `ConstantBranchScaleTest` has the open case as an expected failure. Before this fix, 126 of 700 generated
-definitions had another type than in PostgreSQL.
+definitions had another type than in PostgreSQL. After it, none of 700 others had.

@@ -8,4 +8,4 @@
 
 **Fix.** One digit is used if it reads back as the same value.
 
-**Test.** `subnormal_floats.sql`.
+**Test.** `subnormal_floats.sql`, which fails with the fix reverted.

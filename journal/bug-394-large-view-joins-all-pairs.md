@@ -8,4 +8,4 @@
 
 **Fix.** It does so only if the domain would have over 300 operators, and contain three earlier domains.
 
-**Test.** `LargeOuterPlanTest`.
+**Test.** `LargeOuterPlanTest`, which fails with the fix reverted. The script passes.

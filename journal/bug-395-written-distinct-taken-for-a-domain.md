@@ -13,5 +13,6 @@ and gave up on a domain that needs the CTE itself. No single plan can cover two 
 
 **Cost.** After an error, one more run for each such CTE that is needed.
 
-**Test.** The last five queries of `unneeded_ctes.sql`. Of 400 generated queries, 11 that PostgreSQL answers raised 22012 before the fix,
+**Test.** The last five queries of `unneeded_ctes.sql`. The first fails on the code before 149649e0, and the next two before this fix.
+The script passes. Of 400 generated queries, 11 that PostgreSQL answers raised 22012 before the fix,
 and none after it.

@@ -13,4 +13,4 @@ search, which chose to share the CTE. `JoinedInputs` identified a committed outp
 **Cost.** A revision that changes those classes computes such an output again. Corrections of row counts still go by the inputs alone,
 which can only misprice a plan.
 
-**Test.** `JoinedInputsTest`. The script passes.
+**Test.** `JoinedInputsTest`, which fails without the fix. The script passes.

@@ -9,4 +9,4 @@ a second evaluation failed the statement with XX000. 259d100 answered.
 
 **Fix.** It looks before that.
 
-**Test.** The query with `UNION ALL` in `unneeded_ctes.sql`.
+**Test.** The query with `UNION ALL` in `unneeded_ctes.sql`, which fails without the fix. The script passes.

@@ -9,4 +9,4 @@ PostgreSQL gives the opposite.
 
 **Fix.** Both now count as in PostgreSQL.
 
-**Test.** The last query of `comparison_types.sql`.
+**Test.** The last query of `comparison_types.sql`, which fails without the fix. The script passes.
