@@ -46,10 +46,11 @@ public record FinishedFragments(
    * Determines the rows of a set of inputs, and the meaning of their distribution. Two logical
    * forms of a query can join the same inputs by different join types and equalities.
    *
+   * @param inputCounts a multiset, because two inputs without columns can be equal
    * @param keyClasses those of the whole graph, because a distribution names all members of a class
    */
   record JoinedInputs(
-      Set<JoinedInput> inputs,
+      Map<JoinedInput, Long> inputCounts,
       Set<Set<Column>> keyClasses,
       Set<Expression> conditions,
       List<Column> columns) {
@@ -58,7 +59,7 @@ public record FinishedFragments(
           IntStream.range(0, graph.inputs().size())
               .filter(index -> JoinGraph.contains(mask, 1L << index))
               .mapToObj(index -> JoinedInput.of(graph.inputs().get(index)))
-              .collect(Collectors.toSet()),
+              .collect(Collectors.groupingBy(input -> input, Collectors.counting())),
           graph.keyClasses().stream()
               .map(keyClass -> Set.copyOf(keyClass.members()))
               .collect(Collectors.toSet()),

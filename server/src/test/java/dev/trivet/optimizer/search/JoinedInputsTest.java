@@ -9,6 +9,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.planner.Conditions;
+import dev.trivet.sql.planner.Plans;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,16 @@ class JoinedInputsTest {
   @Test
   void matchesTheSameJoinInAnotherGraph() {
     assertThat(listJoins()).containsExactlyElementsOf(listJoins());
+  }
+
+  @Test
+  void countsEqualInputsWithoutColumns() {
+    JoinGraph.Input input = new JoinGraph.Input(Plans.SINGLE_ROW, null);
+    JoinGraph graph =
+        new JoinGraph(List.of(input, input, input), List.of(), List.of(), List.of(), Map.of());
+
+    assertThat(JoinedInputs.of(graph, 0b011, List.of()))
+        .isNotEqualTo(JoinedInputs.of(graph, 0b111, List.of()));
   }
 
   private static List<JoinedInputs> listJoins() {
