@@ -74,7 +74,7 @@ final class DataFrameMetadata {
     return units;
   }
 
-  /** Returns the time zone of each timestamp column that has one. Parquet stores only instants. */
+  /** Returns the columns' time zones other than UTC. Parquet stores only instants. */
   static Map<String, String> findTimeZones(Map<String, String> metadata) {
     Map<String, String> zones = new HashMap<>();
     for (JsonNode column : readPandasField(metadata, "columns")) {
@@ -88,6 +88,7 @@ final class DataFrameMetadata {
         .filter(field -> field.typeType() == Type.Timestamp)
         .forEach(
             field -> zones.put(field.name(), ((Timestamp) field.type(new Timestamp())).timezone()));
+    zones.values().removeIf("UTC"::equalsIgnoreCase);
     return zones;
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param julianCalendar whether the writer counted old dates in the Julian calendar
  * @param durationUnit the unit of the integers, if they are Arrow durations
  * @param isPeriod whether the integers are pandas periods
- * @param timeZone the zone in which the writer showed the instants
+ * @param timeZone the zone in which the writer showed the instants, unless that is UTC
  */
 record ParquetColumn(
     ColumnSchema schema,

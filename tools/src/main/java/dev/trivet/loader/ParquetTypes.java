@@ -29,7 +29,7 @@ final class ParquetTypes {
       if (source.annotated()) {
         throw createUnsupported(column, "an unknown logical type");
       }
-      return getPhysicalType(column);
+      return getPhysicalType(source);
     }
     String typeName = logicalType.getClass().getSimpleName();
     if (!isDecodable(logicalType, column)) {
@@ -79,13 +79,12 @@ final class ParquetTypes {
     return column.type() == PhysicalType.FIXED_LEN_BYTE_ARRAY && column.typeLength() == lengthBytes;
   }
 
-  private static DataType getPhysicalType(ColumnSchema column) {
-    PhysicalType type = column.type();
-    return switch (type) {
+  private static DataType getPhysicalType(ParquetColumn source) {
+    return switch (source.schema().type()) {
       case BOOLEAN -> DataType.BOOLEAN;
       case INT32 -> DataType.INTEGER;
       case INT64 -> DataType.BIGINT;
-      case INT96 -> DataType.TIMESTAMP;
+      case INT96 -> source.timeZone() == null ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
       case FLOAT -> DataType.REAL;
       case DOUBLE -> DataType.DOUBLE;
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> DataType.TEXT;

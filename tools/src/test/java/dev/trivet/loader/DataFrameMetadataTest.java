@@ -1,5 +1,6 @@
 package dev.trivet.loader;
 
+import java.util.Base64;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -108,6 +109,15 @@ class DataFrameMetadataTest extends LoadTestBase {
     client.assertRows("TABLE local_times ORDER BY 1", "2024-01-01 00:00:00", "2024-07-01 00:00:00");
     loadFiles("--create", "zoned_times", summer);
     client.assertRows("SELECT count(*) FROM zoned_times WHERE value = '2024-07-01 00:00Z'", "1");
+  }
+
+  @Test
+  void int96WithAZoneIsCreatedAsTimestamptz() throws IOException, SQLException {
+    // pyarrow's flavor "spark", for the instant 0 in the zones "+01:00" (a) and "utc" (b).
+    String encoded = "UEFSMRUAFSQVJCwVAhUAFQYVBhwAAAACAAAAAgEAAAAAAAAAAIw9JQAVABUkFSQsFQIVABUGFQYcAAAAAgAAAAIBAAAAAAAAAACMPSUAFQQZPDUAGAZzY2hlbWEVBAAVBiUCGAFhABUGJQIYAWIAFgIZHBksJgAcFQYZJQYAGRgBYRUAFgIWShZKJghJHBUAFQAVAgA8KQYZJgACAAAAJgAcFQYZJQYAGRgBYhUAFgIWShZKJlJJHBUAFQAVAgA8KQYZJgACAAAAFpQBFgImCBaUAQAZHBgMQVJST1c6c2NoZW1hGIwCLy8vLy84QUFBQUFRQUFBQUFBQUtBQXdBQmdBRkFBZ0FDZ0FBQUFBQkJBQU1BQUFBQ0FBSUFBQUFCQUFJQUFBQUJBQUFBQUlBQUFCTUFBQUFCQUFBQU16Ly8vOEFBQUVLRUFBQUFCUUFBQUFFQUFBQUFBQUFBQUVBQUFCaUFBQUF2UC8vL3dBQUFnQUVBQUFBQXdBQUFIVjBZd0FRQUJRQUNBQUdBQWNBREFBQUFCQUFFQUFBQUFBQUFRb1FBQUFBSEFBQUFBUUFBQUFBQUFBQUFRQUFBR0VBQUFBSUFBd0FCZ0FJQUFnQUFBQUFBQUlBQkFBQUFBWUFBQUFyTURFNk1EQUFBQUFBQUFBPQAYIHBhcnF1ZXQtY3BwLWFycm93IHZlcnNpb24gMjUuMC4wGSwcAAAcAAAA0QEAAFBBUjE=";
+    Path file = Files.write(directory.resolve("spark.parquet"), Base64.getDecoder().decode(encoded));
+    loadFiles("--create", "zoned_int96", file);
+    client.assertRows("SELECT pg_typeof(a), a = '1970-01-01 00:00Z', b FROM zoned_int96", "timestamp with time zone|t|1970-01-01 00:00:00");
   }
 
   @Test
