@@ -23,7 +23,8 @@ final class SettingAssignments {
   void allowInSelectList(Query query) {
     if (query.body() instanceof QueryBody.SelectBlock block) {
       for (QueryBody.SelectItem item : block.items()) {
-        selectListEnd = item.lastTokenPosition();
+        // A grouping key is evaluated first, and an item must match it.
+        selectListEnd = block.groupingSets().isEmpty() ? item.lastTokenPosition() : 0;
         if (item.expression() instanceof SqlExpression.FunctionCall call) {
           allowedPositions.add(call.position());
         }

@@ -36,7 +36,8 @@ class LegacyViewTest extends LoadFixture {
     cluster
         .getCoordinator(COORDINATOR)
         .getCatalog()
-        .commitChanges(definitions.stream().map(view -> new Change.CreateView(view, true)).toList());
+        .commitChanges(
+            definitions.stream().map(view -> new Change.CreateView(view, true)).toList());
     try (Connection connection = cluster.connect()) {
       return Jdbc.queryStrings(connection, "SELECT c FROM reader");
     }

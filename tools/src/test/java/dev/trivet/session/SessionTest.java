@@ -15,6 +15,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 class SessionTest extends SqlClientTestBase {
@@ -194,6 +195,16 @@ class SessionTest extends SqlClientTestBase {
           current_setting('statement_timeout') WHERE current_setting('statement_timeout') = '30min'
         """,
         "30min|1min|1min");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"max(%s)", "max(%s) OVER ()", "%s || i FROM (VALUES ('')) t(i) GROUP BY %<s || i"})
+  void aggregatesAndKeysPrecedeSetConfig(String item) throws SQLException {
+    client.assertRows(
+        "SELECT set_config('statement_timeout', '1min', true), "
+            + item.formatted("current_setting('statement_timeout')"),
+        "1min|30min");
   }
 
   @Test

@@ -40,6 +40,7 @@ final class BindContext {
   private BiFunction<Table, Relation, Relation> tableEditor = (_, relation) -> relation;
   private @Nullable View currentView;
   private int nestingDepth;
+  private int aggregateDepth;
   private boolean readsCatalog;
   private boolean needsVirtualRows = true;
 
@@ -158,6 +159,24 @@ final class BindContext {
     } finally {
       currentView = enclosing;
     }
+  }
+
+  /** Binds an aggregate or a window call, whose operands precede every {@code set_config}. */
+  <T> T bindBeforeSelectList(Supplier<T> step) {
+    aggregateDepth++;
+    try {
+      return step.get();
+    } finally {
+      aggregateDepth--;
+    }
+  }
+
+  /** Returns a setting as the expression at {@code position} sees it. */
+  Optional<String> findSetting(String name, int position) {
+    return session
+        .findAssignedSetting(name, position)
+        .filter(_ -> aggregateDepth == 0 && currentView == null)
+        .or(() -> session.findSetting(name));
   }
 
   boolean needsVirtualRows() {

@@ -1,5 +1,7 @@
 package dev.trivet.sql.binder;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.aggregation.AggregateFunctions;
@@ -95,10 +97,11 @@ final class CallBinder {
       throw SqlException.unsupported(name + " outside a FROM clause", call.position());
     }
     if (call.window() != null) {
-      return bindWindowCall(call, call.window());
+      return context.bindBeforeSelectList(
+          () -> bindWindowCall(call, requireNonNull(call.window())));
     }
     if (AggregateFunctions.isAggregate(name)) {
-      return bindAggregate(call);
+      return context.bindBeforeSelectList(() -> bindAggregate(call));
     }
     if (WindowFunctions.isWindowFunction(name)) {
       throw call.withinGroup()

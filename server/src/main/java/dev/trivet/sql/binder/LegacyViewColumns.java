@@ -22,7 +22,8 @@ final class LegacyViewColumns {
         || !boundNames.stream().filter(storedNames::contains).toList().equals(storedNames)) {
       return query;
     }
-    List<String> names = Stream.concat(storedNames.stream(), boundNames.stream()).distinct().toList();
+    List<String> names =
+        Stream.concat(storedNames.stream(), boundNames.stream()).distinct().toList();
     return new Relation(
         query.plan(),
         names.stream().map(name -> query.columns().get(boundNames.indexOf(name))).toList(),

@@ -145,7 +145,8 @@ final class RelationBinder {
   /** The statement depends on the view, and not directly on what the view reads. */
   Relation bindView(View view) {
     Set<String> directNames = Set.copyOf(context.getRelationNames());
-    Relation relation = LegacyViewColumns.restoreOrder(view, context.bindInView(view, () -> bindViewText(view)));
+    Relation relation =
+        LegacyViewColumns.restoreOrder(view, context.bindInView(view, () -> bindViewText(view)));
     context.getRelationNames().retainAll(directNames);
     List<String> names = new ArrayList<>(view.columnNames());
     relation.names().stream().skip(names.size()).forEach(names::add);

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the functions that read the session, as constants, so every attempt of a query agrees. */
 final class SessionFunctions {
+  private final BindContext context;
   private final SessionContext session;
   private final Typing typing;
   private final ExpressionBinder expressions;
 
   SessionFunctions(BindContext context, ExpressionBinder expressions) {
+    this.context = context;
     this.session = context.getSession();
     this.typing = context.getTyping();
     this.expressions = expressions;
@@ -82,8 +84,7 @@ final class SessionFunctions {
       return text;
     }
     String key = text.bytesValue().toString().toLowerCase(Locale.ROOT);
-    Optional<String> value =
-        session.findAssignedSetting(key, position).or(() -> session.findSetting(key));
+    Optional<String> value = context.findSetting(key, position);
     Constant allowed =
         expressions.evaluate(typing.castToBoolean(missingAllowed, "current_setting"), position);
     if (value.isEmpty() && allowed.equals(Constant.FALSE)) {
