@@ -15,8 +15,11 @@ simpler, but would lock out a restart after the clock is set back.
 **Cost.** Each node writes one small file for each start of a coordinator.
 
 **Limits.** A node that did not restart accepts the old process for 6 s after its last connection, so that an accidental
-duplicate does not oust the original. It also accepts whichever process it finds at the configured address. And two
-replaced processes are a quorum that needs no other node, so nothing can keep them from answering catalog queries of
-clients that still reach them. The manual therefore says to power them off.
+duplicate does not oust the original. It also accepts whichever process it finds at the configured address.
 
-**Test.** `ReplacedCoordinatorTest`. The tester's script passes.
+**What remains.** Two replaced processes are a quorum. Each stops serving once any node has refused it. Until then, or if
+they reach no other node, they answer catalog queries and accept DDL. No protocol can prevent that, because to them it is
+the loss of the third coordinator. The manual says to make sure that they cannot resume.
+
+**Test.** `ReplacedCoordinatorTest`, whose `replacedPairWithoutContactServesNoOldCatalog` is an expected failure. The
+tester's script passes, and did so with `--pair` in one run.

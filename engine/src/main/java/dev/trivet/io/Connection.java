@@ -182,6 +182,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     Credential credential = scope.isEmpty() ? secret : secret.deriveToken(scope);
     verifyProof(hello, credential);
     String nodeId = hello.name().substring(0, separatorIndex);
+    if (scope.isEmpty() && network.refusesDialer(nodeId, hello.id())) {
+      // The dialer closes the connection, or else the timeout of the handshake does.
+      writeIdentity(Frame.Type.WELCOME, getRefusalName(network.getConfig().nodeId()), credential);
+      return;
+    }
     if (scope.isEmpty() && !network.admitNode(nodeId, hello.id())) {
       closeWithReason("another process has its node_id");
       return;
@@ -194,6 +199,11 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private void acceptWelcome(Frame welcome) {
     Peer dialedPeer = requireNonNull(peer);
     verifyProof(welcome, network.getConfig().credential());
+    if (welcome.name().equals(getRefusalName(dialedPeer.getNodeId()))) {
+      network.getRefusingIds().add(dialedPeer.getNodeId());
+      closeWithReason("another process has replaced this one");
+      return;
+    }
     check(
         welcome.name().equals(dialedPeer.getNodeId()),
         "its address belongs to node " + welcome.name());
@@ -201,7 +211,12 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     finishHandshake(dialedPeer);
   }
 
+  private static String getRefusalName(String nodeId) {
+    return nodeId + SCOPE_SEPARATOR + "refused";
+  }
+
   private void finishHandshake(Peer authenticatedPeer) {
+    network.getRefusingIds().remove(authenticatedPeer.getNodeId());
     expectedHandshake = null;
     handshakeTimeout.cancel(false);
     codec.allowLargeFrames();
@@ -210,7 +225,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   private void writeIdentity(Frame.Type type, String name, Credential credential) {
     long incarnation = network.getConfig().incarnation();
-    long sessionId = requireNonNull(peer).getSessionId();
+    long sessionId = peer == null ? 0 : peer.getSessionId();
     Frame unsigned = new Frame(type, incarnation, sessionId, 0, name, nonce, Reply.NO_PAYLOAD);
     byte[] proof = computeProof(unsigned, remoteNonce, credential);
     write(new Frame(type, incarnation, sessionId, 0, name, nonce, proof));

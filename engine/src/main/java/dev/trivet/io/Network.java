@@ -1,5 +1,6 @@
 package dev.trivet.io;
 
+import java.util.Set;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import io.netty.bootstrap.Bootstrap;
@@ -42,6 +43,7 @@ final class Network implements AutoCloseable {
       new CopyOnWriteArrayList<>();
   private final AddressRefresher addressRefresher = new AddressRefresher(addresses);
   private final DuplicateNodeGuard duplicates = new DuplicateNodeGuard();
+  private final Set<String> refusingIds = ConcurrentHashMap.newKeySet();
   private volatile BiPredicate<String, Long> dialerCheck = (_, _) -> true;
   private final FaultyWire wire;
   private final WakeupModerator moderator;
@@ -154,11 +156,17 @@ final class Network implements AutoCloseable {
     dialerCheck = check;
   }
 
-  /** Returns false if {@code incarnation} is refused, or a second process of a connected node. */
+  boolean refusesDialer(String nodeId, long incarnation) {
+    return !dialerCheck.test(nodeId, incarnation);
+  }
+
+  /** Returns the nodes whose check of dialers has refused this process in their last handshake. */
+  Set<String> getRefusingIds() {
+    return refusingIds;
+  }
+
+  /** Returns false if {@code incarnation} is a second process of a node that is connected. */
   boolean admitNode(String nodeId, long incarnation) {
-    if (!dialerCheck.test(nodeId, incarnation)) {
-      return false;
-    }
     Peer peer = peers.get(nodeId);
     return peer == null
         || !peer.isConnected()

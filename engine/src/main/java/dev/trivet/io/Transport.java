@@ -101,6 +101,11 @@ public final class Transport implements AutoCloseable {
     network.setDialerCheck(check);
   }
 
+  /** Returns whether the {@linkplain #setDialerCheck check} of another node refuses this process. */
+  public boolean isRefused() {
+    return !network.getRefusingIds().isEmpty();
+  }
+
   /** Returns the incarnation of a connected node, or 0. */
   public long getPeerIncarnation(String nodeId) {
     Peer peer = network.findPeer(nodeId);

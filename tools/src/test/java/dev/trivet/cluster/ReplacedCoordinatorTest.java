@@ -1,5 +1,12 @@
 package dev.trivet.cluster;
 
+import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Change;
+import dev.trivet.columnar.SqlState;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +22,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class ReplacedCoordinatorTest extends LoadFixture {
+  private static final List<String> OLD_IDS = List.of(COORDINATOR, "coordinator-1");
+
   record ProcessId(String nodeId, long incarnation) {}
 
   record Processes(Set<ProcessId> current, Set<ProcessId> replaced) {}
@@ -39,10 +48,44 @@ class ReplacedCoordinatorTest extends LoadFixture {
     for (String nodeId : nodeIds) {
       cluster.killNode(nodeId);
       cluster.startNode(nodeId);
-      assertThatThrownBy(() -> pingNode(nodeId, replaced.incarnation))
-          .isInstanceOf(TrivetException.class);
+      assertThat(isDialerRefused(nodeId, replaced.incarnation)).isTrue();
       // A new process whose clock has been set back.
-      assertThat(pingNode(nodeId, replaced.incarnation - 1)).isTrue();
+      assertThat(isDialerRefused(nodeId, replaced.incarnation - 1)).isFalse();
+    }
+  }
+
+  @Test
+  void refusedPairServesNothingAlthoughItIsAQuorum() {
+    startCluster(3, 1);
+    Transport survivor = cluster.getNode("coordinator-2").getTransport();
+    survivor.setDialerCheck((nodeId, _) -> !OLD_IDS.contains(nodeId));
+    for (String nodeId : OLD_IDS) {
+      survivor.setAddress(nodeId, cluster.getNode("worker-0").getTransport().getAddress());
+      survivor.disconnect(nodeId, "its address has changed");
+      Transport replaced = cluster.getNode(nodeId).getTransport();
+      InProcessCluster.waitUntil(nodeId + " is refused", replaced::isRefused);
+
+      assertFails(SqlState.CANNOT_CONNECT_NOW, "has replaced", () -> openSnapshot(nodeId));
+    }
+  }
+
+  /** All other nodes have new addresses, so the old pair reaches none of them. */
+  @Test
+  void replacedPairWithoutContactServesNoOldCatalog() throws IOException {
+    InProcessOptions options = InProcessOptions.ofWorkers(1).withCoordinatorCount(3).withTiming(InProcessOptions.QUICK_FAILURES);
+    startClusterWithTable(options);
+    openSnapshot("coordinator-2").close();
+    Path newDirectory = directory.resolve("new");
+    for (String nodeId : List.of("coordinator-2", "worker-0")) {
+      cluster.killNode(nodeId);
+      copyDirectory(directory.resolve(nodeId), newDirectory.resolve(nodeId));
+    }
+    try (InProcessCluster successors = InProcessCluster.start(newDirectory, options)) {
+      successors.getCoordinator(COORDINATOR).getCatalog().commitChanges(List.of(new Change.DropTable(tableId, false)));
+    }
+
+    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
+      ExpectedFailure.assertBugShows(510, "Expecting empty", () -> assertThat(snapshot.getState().tables().keySet()).isEmpty());
     }
   }
 
@@ -52,12 +95,14 @@ class ReplacedCoordinatorTest extends LoadFixture {
         .orElse(new Processes(Set.of(), Set.of()));
   }
 
-  private boolean pingNode(String nodeId, long incarnation) {
+  private boolean isDialerRefused(String nodeId, long incarnation) {
     Credential secret = Credential.ofClusterSecret(Node.readSecret(directory.resolve("secret")));
     try (Transport dialer =
         new Transport(new TransportConfig(COORDINATOR, incarnation, null, secret, 1))) {
       dialer.setAddress(nodeId, cluster.getNode(nodeId).getTransport().getAddress());
-      return Futures.await(dialer.call(nodeId, new Ping()));
+      boolean hasAnswered = Futures.await(dialer.call(nodeId, new Ping()).exceptionally(_ -> false));
+      assertThat(dialer.isRefused()).isNotEqualTo(hasAnswered);
+      return dialer.isRefused();
     }
   }
 }

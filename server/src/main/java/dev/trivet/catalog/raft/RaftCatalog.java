@@ -258,6 +258,12 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   }
 
   private <R> R retryOnLeader(Function<Attempt, R> operation) {
+    // Two replaced processes would be a quorum among themselves.
+    if (transport.isRefused()) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "another process has replaced coordinator %s; stop this one".formatted(transport.getNodeId()));
+    }
     QuorumDeadline deadline = new QuorumDeadline(transport, clock, memberIds, quorumTimeout);
     while (true) {
       try {
