@@ -1,5 +1,8 @@
 package dev.trivet.storage;
 
+import dev.trivet.io.DirectoryIdentity;
+import java.util.HashMap;
+import java.util.Map;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
@@ -14,19 +17,17 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class HistoryFile {
   public static final String FILE_NAME = "history";
 
-  private final List<Disk> disks;
+  private final Map<Disk, DirectoryIdentity> identities = new HashMap<>();
   private final AtomicReference<CatalogHistory> history;
   private CatalogHistory writtenHistory = CatalogHistory.EMPTY;
   private volatile boolean isClusterConfirmed;
 
   /** Reads the copies on {@code disks}, and throws if they name different clusters. */
   public HistoryFile(List<Disk> disks) {
-    this.disks = disks;
     CatalogHistory merged = CatalogHistory.EMPTY;
     for (Disk disk : disks) {
-      CatalogHistory copy =
-          RecordFiles.readRecord(disk, FILE_NAME, CatalogHistory.class)
-              .orElse(CatalogHistory.EMPTY);
+      identities.put(disk, new DirectoryIdentity(disk));
+      CatalogHistory copy = readCopy(disk);
       merged = merged.merge(copy);
       if (copy.clusterId() != CatalogHistory.NO_ID && copy.clusterId() != merged.clusterId()) {
         throw new TrivetException(
@@ -81,10 +82,23 @@ public final class HistoryFile {
     }
   }
 
+  private static CatalogHistory readCopy(Disk disk) {
+    return RecordFiles.readRecord(disk, FILE_NAME, CatalogHistory.class).orElse(CatalogHistory.EMPTY);
+  }
+
+  /** Omits another cluster's disk that has been mounted over a data directory since the start. */
+  private List<Disk> listOwnDisks() {
+    List<Long> ownIds = List.of(CatalogHistory.NO_ID, getHistory().clusterId());
+    return identities.entrySet().stream()
+        .filter(disk -> !disk.getValue().hasChanged() || ownIds.contains(readCopy(disk.getKey()).clusterId()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Concurrent updates share one write. Returns whether any copy is current. */
   private synchronized boolean writeCopies() {
     CatalogHistory current = getHistory();
-    if (!current.equals(writtenHistory) && RecordFiles.tryWriteCopies(disks, FILE_NAME, current)) {
+    if (!current.equals(writtenHistory) && RecordFiles.tryWriteCopies(listOwnDisks(), FILE_NAME, current)) {
       writtenHistory = current;
     }
     return current.equals(writtenHistory);

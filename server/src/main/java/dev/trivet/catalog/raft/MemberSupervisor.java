@@ -1,5 +1,7 @@
 package dev.trivet.catalog.raft;
 
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import dev.trivet.io.DirectoryIdentity;
 import dev.trivet.catalog.raft.HistoryGuard.LogSummary;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -41,16 +43,19 @@ final class MemberSupervisor implements AutoCloseable {
 
   private final Transport transport;
   private final Disk disk;
+  private final DirectoryIdentity identity;
   private final List<String> memberIds;
   private final Duration electionTimeout;
   private final PeriodicTask checks;
   private volatile @Nullable RaftMember member;
   private volatile @Nullable Corruption corruption;
+  private volatile boolean isDirectoryReplaced;
 
   MemberSupervisor(
       Transport transport, Disk disk, List<String> memberIds, Duration electionTimeout) {
     this.transport = transport;
     this.disk = disk;
+    identity = new DirectoryIdentity(disk);
     this.memberIds = memberIds;
     this.electionTimeout = electionTimeout;
     startMember();
@@ -68,13 +73,16 @@ final class MemberSupervisor implements AutoCloseable {
 
   /** Returns why this node knows of no leader. */
   String explainMissingLeader() {
+    if (isDirectoryReplaced) {
+      return "its data directory %s has been mounted over or replaced; restart it".formatted(disk.getRoot());
+    }
     Corruption current = corruption;
     if (current != null) {
       return "its catalog is corrupt, and it has found no coordinator with a complete copy: "
           + current.message
           + RESTORE_HINT;
     }
-    if (findMember().filter(RaftMember::hasFailed).isPresent()) {
+    if (findMember().map(RaftMember::hasFailed).orElse(true)) {
       return "it cannot write its catalog log; check its disk";
     }
     String reason =
@@ -105,13 +113,22 @@ final class MemberSupervisor implements AutoCloseable {
   }
 
   private void checkMember() {
-    if (!findMember().map(RaftMember::hasFailed).orElse(true)) {
+    // Ratis would rename and delete files of the other directory as if they were its own.
+    if (!isDirectoryReplaced && identity.hasChanged()) {
+      isDirectoryReplaced = true;
+      LOG.error("the catalog is closed: {}", explainMissingLeader());
+    }
+    if (!isDirectoryReplaced && !findMember().map(RaftMember::hasFailed).orElse(true)) {
       return;
     }
     try {
       closeMember();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    if (isDirectoryReplaced) {
+      member = null;
+      return;
     }
     Corruption current = corruption;
     if (current != null && !hasPeerWithCatalog(current)) {
@@ -133,6 +150,10 @@ final class MemberSupervisor implements AutoCloseable {
     try {
       member = new RaftMember(transport, disk, memberIds, electionTimeout);
     } catch (IOException | RuntimeException e) {
+      if (memberIds.size() > 1 && isDiskFull(e)) {
+        LOG.error("the catalog in {} opens once its disk has space: {}", disk.getRoot(), e.toString());
+        return;
+      }
       if (memberIds.size() == 1 || !isCorruption(e)) {
         throw new TrivetException(
             SqlState.IO_ERROR,
@@ -184,12 +205,20 @@ final class MemberSupervisor implements AutoCloseable {
     disk.syncDirectory("");
   }
 
+  private static boolean isDiskFull(Throwable error) {
+    return Throwables.getCausalChain(error).stream()
+        .anyMatch(
+            cause ->
+                (cause instanceof TrivetException known && known.getSqlState() == SqlState.DISK_FULL)
+                    || cause.toString().contains("No space left"));
+  }
+
   /** Ratis reports bad bytes by many exception types, so this rules out the other causes. */
   private static boolean isCorruption(Throwable error) {
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
       if (cause instanceof Error
           || cause instanceof FileSystemException
-          || cause.toString().contains("No space left")) {
+          || isDiskFull(cause)) {
         return false;
       }
       if (cause instanceof TrivetException known) {

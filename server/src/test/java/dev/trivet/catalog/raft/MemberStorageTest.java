@@ -171,6 +171,18 @@ class MemberStorageTest extends RaftGroupFixture {
   }
 
   @Test
+  void memberThatStartsOnAFullDiskJoinsOnceItHasSpace() throws IOException {
+    startGroup("");
+    stopMember(THIRD);
+    createView(FIRST, "kept");
+
+    startMember(THIRD, DiskFault.FULL);
+    members.get(THIRD).disk().setFault(DiskFault.NONE);
+
+    assertViews(memberIds, "kept");
+  }
+
+  @Test
   void leaderWithAStalledDiskIsReplaced() {
     startGroup("");
     List<String> nodeIds = waitForRoles();

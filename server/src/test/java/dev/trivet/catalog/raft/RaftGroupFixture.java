@@ -79,8 +79,13 @@ abstract class RaftGroupFixture {
   }
 
   void startMember(String nodeId) {
+    startMember(nodeId, DiskFault.NONE);
+  }
+
+  void startMember(String nodeId, DiskFault fault) {
     Transport transport = openTransport(nodeId);
     Disk disk = new Disk(directory.resolve(nodeId));
+    disk.setFault(fault);
     RaftCatalog catalog =
         new RaftCatalog(transport, disk, Clock.getSystemClock(), memberIds, FAILURE_TIMEOUT);
     members.put(nodeId, new Member(transport, disk, catalog));
