@@ -41,7 +41,7 @@ final class CatalogEditor {
   private Map<String, LabelCommit> labels;
   private List<String> foreignNodeIds;
   private CatalogHistory history;
-  private long removalVersion;
+  private Change.ConfirmRemoval lastRemoval;
   private @Nullable Placement placement;
   private @Nullable String skippedLabel;
   private boolean hasDeletedRows;
@@ -60,7 +60,7 @@ final class CatalogEditor {
     runningLoads = new HashMap<>(state.runningLoads());
     loadHistory = new ArrayList<>(state.loadHistory());
     labels = state.labels();
-    removalVersion = state.removalVersion();
+    lastRemoval = state.lastRemoval();
   }
 
   static Table getTable(Map<String, Table> tables, long tableId) {
@@ -81,7 +81,7 @@ final class CatalogEditor {
       }
       case Change.SetForeignNodes set -> foreignNodeIds = set.nodeIds();
       case Change.ConfirmRemoval confirm ->
-          removalVersion = Math.max(removalVersion, confirm.version());
+          lastRemoval = confirm.version() > lastRemoval.version() ? confirm : lastRemoval;
       case Change.MarkSingleRecord _ -> history = history.withSingleRecord(version);
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
@@ -141,7 +141,7 @@ final class CatalogEditor {
         Map.copyOf(runningLoads),
         List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
         labels,
-        removalVersion);
+        lastRemoval);
   }
 
   private void addPrecondition(Precondition precondition) {

@@ -58,7 +58,7 @@ public final class CatalogSnapshot implements AutoCloseable {
             Map.of(),
             List.of(),
             Map.of(),
-            0);
+            Change.ConfirmRemoval.NONE);
     return new CatalogSnapshot(state, () -> {});
   }
 

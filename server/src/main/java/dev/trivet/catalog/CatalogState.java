@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaMaps the maps that loads refer to, by id
  * @param loadHistory the most recent finished loads, oldest first
  * @param labels every committed label
- * @param removalVersion the last version that removed loads and that two workers have confirmed
+ * @param lastRemoval the last version that removed loads and that two workers have confirmed
  */
 public record CatalogState(
     long version,
@@ -38,7 +38,7 @@ public record CatalogState(
     Map<Long, LoadRecord> runningLoads,
     List<LoadRecord> loadHistory,
     Map<String, LabelCommit> labels,
-    long removalVersion) {
+    Change.ConfirmRemoval lastRemoval) {
   public static final CatalogState EMPTY =
       new CatalogState(
           0,
@@ -52,7 +52,7 @@ public record CatalogState(
           Map.of(),
           List.of(),
           Map.of(),
-          0);
+          Change.ConfirmRemoval.NONE);
 
   /**
    * The version that committed a label, its first load, and the tables of all its loads.
@@ -103,6 +103,8 @@ public record CatalogState(
         Objects.requireNonNullElseGet(
             history, () -> CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, version));
     foreignNodeIds = Objects.requireNonNullElse(foreignNodeIds, List.of());
+    // Snapshots of formats 1 to 4 have none.
+    lastRemoval = Objects.requireNonNullElse(lastRemoval, Change.ConfirmRemoval.NONE);
   }
 
   public static String describeForeignNodes(Collection<String> nodeIds) {
@@ -179,7 +181,7 @@ public record CatalogState(
         runningLoads,
         loadHistory,
         labels,
-        removalVersion);
+        lastRemoval);
   }
 
   /** Returns a transaction's view of its uncommitted {@code changes}. */

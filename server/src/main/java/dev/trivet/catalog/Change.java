@@ -27,8 +27,10 @@ public sealed interface Change {
   /** Records that exactly {@code nodeIds} know of entries that this catalog lacks. */
   record SetForeignNodes(List<String> nodeIds) implements Change {}
 
-  /** Records that two workers have stored {@code version}, whose entry removed loads. */
-  record ConfirmRemoval(long version) implements Change {}
+  /** Records that the workers {@code nodeIds} have stored {@code version}, which removed loads. */
+  record ConfirmRemoval(long version, List<String> nodeIds) implements Change {
+    public static final ConfirmRemoval NONE = new ConfirmRemoval(0, List.of());
+  }
 
   /** Marks in the history that fewer than two workers have recorded an earlier entry. */
   record MarkSingleRecord() implements Change {}

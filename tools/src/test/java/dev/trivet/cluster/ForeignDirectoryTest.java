@@ -192,7 +192,7 @@ class ForeignDirectoryTest extends LoadFixture {
         "the load is rewritten", new ResizeClient(cluster.getUrl())::isBalanced);
     Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
     InProcessCluster.waitUntil(
-        "the rewrite is confirmed", () -> catalog.getLocalState().removalVersion() > 0);
+        "the rewrite is confirmed", () -> catalog.getLocalState().lastRemoval().version() > 0);
     List<Path> files = restoreWorkers(cluster.getWorkerIds());
 
     for (String nodeId : List.of("worker-0", "worker-1")) {
@@ -206,6 +206,21 @@ class ForeignDirectoryTest extends LoadFixture {
         "the restore is noticed or undone",
         () -> catalog.getLocalState().isBehind() || !files.stream().allMatch(Files::exists));
     assertThat(files).isNotEmpty().allMatch(Files::exists);
+  }
+
+  @Test
+  void missedRemovalAndALostDiskAreNoSignOfARestore() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(4));
+    commitLoad(0);
+    List.of("worker-2", "worker-3").forEach(cluster::killNode);
+    executeSql("TRUNCATE t");
+    cluster.killNode("worker-0");
+    eraseDisks("worker-0");
+
+    startNodes(List.of("worker-2", "worker-3", "worker-0"));
+
+    waitForExactlyTwoCopies();
+    assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
   }
 
   @Test

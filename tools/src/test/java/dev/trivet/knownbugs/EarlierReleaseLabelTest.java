@@ -1,5 +1,6 @@
 package dev.trivet.knownbugs;
 
+import dev.trivet.catalog.Change;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.catalog.LoadRecord;
@@ -39,7 +40,7 @@ class EarlierReleaseLabelTest {
             Map.of(),
             List.of(),
             labels,
-            0);
+            Change.ConfirmRemoval.NONE);
 
     ExpectedFailure.assertBugShows(
         84,

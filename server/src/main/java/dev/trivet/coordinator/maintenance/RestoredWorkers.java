@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import java.util.Collections;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.storage.StorageMessages.Inventory;
@@ -20,7 +21,7 @@ import java.util.function.Predicate;
 record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, CatalogState state) {
   /**
    * Returns those that an operator must restore or release. A worker misses a removal in most
-   * outages, so that counts only once all members have answered.
+   * outages, so that counts only once all members have answered, and one has lost what it confirmed.
    */
   Set<String> findForeignWorkers() {
     List<Long> startOffsets = earlier.history().listConfirmedStarts();
@@ -28,7 +29,7 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
         selectWorkers(reply -> !reply.history().lastVersions().keySet().containsAll(startOffsets));
     int absentCount = listAbsentMembers().size();
     Set<String> nodeIds = new TreeSet<>(selectRestored(outdatedIds, absentCount, true));
-    if (absentCount == 0) {
+    if (absentCount == 0 && hasLostConfirmation()) {
       nodeIds.addAll(selectRestored(listWorkersBeforeRemoval(), 0, false));
     }
     return nodeIds;
@@ -36,17 +37,42 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
 
   /** Returns those on which nothing may be deleted until other workers or sections return. */
   List<String> findSuspectedWorkers() {
-    List<String> replacedIds = getPlacement().replacedNodeIds();
-    long absentCount = listAbsentMembers().stream().filter(id -> !replacedIds.contains(id)).count();
-    return selectRestored(listWorkersBeforeRemoval(), absentCount, true);
+    List<String> outdatedIds = listWorkersBeforeRemoval();
+    return !outdatedIds.isEmpty() && (mayHaveLostConfirmation() || lacksAnySection())
+        ? selectRestored(outdatedIds, listAwaitedMembers().size(), true)
+        : List.of();
   }
 
-  /** Returns those that may record the removal that they missed, without concealing a restore. */
+  /**
+   * Returns those that may record the removal that they missed, without concealing a restore. It
+   * includes those without any version, so that 0 identifies an empty disk.
+   */
   List<String> findLaggingWorkers() {
-    List<String> nodeIds = listWorkersBeforeRemoval();
     boolean isComparable =
-        nodeIds.size() < inventory.replies().size() || listAbsentMembers().isEmpty();
-    return isComparable && findSuspectedWorkers().isEmpty() ? nodeIds : List.of();
+        listWorkersBeforeRemoval().size() < inventory.replies().size()
+            || listAbsentMembers().isEmpty()
+            || !mayHaveLostConfirmation();
+    long minVersion = Math.max(1, earlier.lastRemoval().version());
+    return isComparable && findSuspectedWorkers().isEmpty()
+        ? selectWorkers(reply -> reply.removalVersion() < minVersion)
+        : List.of();
+  }
+
+  /** Returns whether a worker that confirmed the last removal runs on an older, used disk. */
+  private boolean hasLostConfirmation() {
+    long version = earlier.lastRemoval().version();
+    return !Collections.disjoint(
+        earlier.lastRemoval().nodeIds(),
+        selectWorkers(reply -> reply.removalVersion() > 0 && reply.removalVersion() < version));
+  }
+
+  private boolean mayHaveLostConfirmation() {
+    return hasLostConfirmation() || !Collections.disjoint(earlier.lastRemoval().nodeIds(), listAwaitedMembers());
+  }
+
+  private List<String> listAwaitedMembers() {
+    List<String> replacedIds = getPlacement().replacedNodeIds();
+    return listAbsentMembers().stream().filter(id -> !replacedIds.contains(id)).toList();
   }
 
   private List<String> selectRestored(
@@ -80,7 +106,7 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
   }
 
   private List<String> listWorkersBeforeRemoval() {
-    return selectWorkers(reply -> reply.removalVersion() < earlier.removalVersion());
+    return selectWorkers(reply -> reply.removalVersion() < earlier.lastRemoval().version());
   }
 
   private List<String> selectWorkers(Predicate<Inventory> condition) {

@@ -1,5 +1,7 @@
 package dev.trivet.coordinator.transaction;
 
+import java.util.concurrent.Future;
+import java.util.Map;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -67,12 +69,15 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
   /** Leaves the evidence that reveals workers which are restored to before {@code version}. */
   void recordRemoval(Catalog catalog, long version) {
     CatalogState state = catalog.getLocalState();
-    if (Futures.await(
-        sendRecord(
-            listUsableWorkers(state),
-            new RecordRemoval(state.removalVersion(), version),
-            Objects.requireNonNull(state.placement()).getReplicaCount()))) {
-      catalog.commitChanges(List.of(new Change.ConfirmRemoval(version)));
+    Map<String, CompletableFuture<Void>> replies =
+        transport.callAll(listUsableWorkers(state), new RecordRemoval(state.lastRemoval().version(), version));
+    if (Futures.await(countCopies(replies, Objects.requireNonNull(state.placement()).getReplicaCount()))) {
+      List<String> nodeIds =
+          replies.entrySet().stream()
+              .filter(reply -> reply.getValue().state() == Future.State.SUCCESS)
+              .map(Map.Entry::getKey)
+              .toList();
+      catalog.commitChanges(List.of(new Change.ConfirmRemoval(version, nodeIds)));
     }
   }
 
@@ -86,10 +91,15 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
 
   private CompletableFuture<Boolean> sendRecord(
       List<String> nodeIds, Request<Void> request, int copyCount) {
+    return countCopies(transport.callAll(nodeIds, request), copyCount);
+  }
+
+  /** Completes with true once {@code copyCount} calls have succeeded, or else when all have ended. */
+  private static CompletableFuture<Boolean> countCopies(Map<String, CompletableFuture<Void>> calls, int copyCount) {
     AtomicInteger missingCount = new AtomicInteger(copyCount);
     CompletableFuture<Boolean> isRecorded = new CompletableFuture<>();
     CompletableFuture<?>[] replies =
-        transport.callAll(nodeIds, request).values().stream()
+        calls.values().stream()
             .map(
                 reply ->
                     reply.thenApply(

@@ -73,7 +73,7 @@ final class FixedSnapshots {
         fixed.runningLoads(),
         fixed.loadHistory(),
         fixed.labels(),
-        fixed.removalVersion());
+        fixed.lastRemoval());
   }
 
   private static boolean differsOnlyByMerges(Table seen, Table current) {

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.catalog.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
@@ -172,7 +173,7 @@ class LegacyLoadComparisonTest {
             Map.of(),
             List.of(),
             Map.of(),
-            0);
+            Change.ConfirmRemoval.NONE);
     return placement.getNodeIds().stream()
         .map(new LegacyLoadComparison(state, inventories, contradictedIds)::getVerdict)
         .toList();
