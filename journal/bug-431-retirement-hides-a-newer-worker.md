@@ -7,7 +7,6 @@ although the other might know of a lost commit.
 
 **Cause.** `RollbackGuard` counted only current members, and one missing worker is tolerated.
 
-**Fix.** A process counts the workers that it has awaited, until each is compared or retired. A further restart of all
-coordinators forgets the retired one.
+**Fix.** The retired worker counts until the others are compared or retired ([bug 531](bug-531-restart-forgets-a-retirement.md)).
 
 **Test.** `CoordinatorRollbackTest.missingWorkersAreAwaitedUntilTheyAreRetired`.

@@ -24,7 +24,8 @@ public final class DirectoryIdentity {
 
   private static Optional<Object> readKey(Path directory) {
     try {
-      return Optional.ofNullable(Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
+      return Optional.ofNullable(
+          Files.readAttributes(directory, BasicFileAttributes.class).fileKey());
     } catch (IOException _) {
       return Optional.empty();
     }

@@ -1,6 +1,5 @@
 package dev.trivet.io;
 
-import java.util.Set;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import io.netty.bootstrap.Bootstrap;
@@ -19,6 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;

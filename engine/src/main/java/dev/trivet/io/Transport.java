@@ -101,7 +101,9 @@ public final class Transport implements AutoCloseable {
     network.setDialerCheck(check);
   }
 
-  /** Returns whether the {@linkplain #setDialerCheck check} of another node refuses this process. */
+  /**
+   * Returns whether the {@linkplain #setDialerCheck check} of another node refuses this process.
+   */
   public boolean isRefused() {
     return !network.getRefusingIds().isEmpty();
   }

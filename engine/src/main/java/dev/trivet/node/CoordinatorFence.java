@@ -1,6 +1,7 @@
 package dev.trivet.node;
 
 import dev.trivet.io.Disk;
+import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.RecordFiles;
 import java.util.Comparator;
@@ -9,6 +10,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,10 +34,14 @@ final class CoordinatorFence implements AutoCloseable {
 
   record Processes(Set<ProcessId> current, Set<ProcessId> replaced) {}
 
+  /** To a coordinator, so that a node on an empty or old disk refuses the same processes. */
+  record GetProcesses() implements Request<Processes> {}
+
   private final List<Disk> disks;
   private final Transport transport;
   private final List<String> coordinatorIds;
   private final long timeoutTicks;
+  private final long timeoutMillis;
   private final PeriodicTask checks;
 
   /** For each process that is not replaced, the tick from which it can be. */
@@ -42,6 +49,7 @@ final class CoordinatorFence implements AutoCloseable {
 
   private final Set<ProcessId> replaced = new HashSet<>();
   private final Set<ProcessId> reported = new HashSet<>();
+  private final Map<String, Long> askedIncarnations = new ConcurrentHashMap<>();
   private long tick;
 
   // Used only by the thread of checks.
@@ -53,6 +61,7 @@ final class CoordinatorFence implements AutoCloseable {
     this.transport = transport;
     coordinatorIds = config.getCoordinatorIds();
     NodeConfig.Timing timing = config.timing();
+    timeoutMillis = timing.failureTimeout().toMillis();
     timeoutTicks = timing.failureTimeout().dividedBy(timing.heartbeatInterval());
     disks.stream()
         .flatMap(disk -> RecordFiles.readRecord(disk, FILE_NAME, Processes.class).stream())
@@ -75,7 +84,32 @@ final class CoordinatorFence implements AutoCloseable {
   /** The transport already listens. */
   private synchronized void installCheck() {
     transport.setDialerCheck(this::admitsProcess);
-    replaced.stream()
+    transport.register(GetProcesses.class, _ -> getProcesses());
+    disconnectProcesses(replaced);
+  }
+
+  /** Asks each process of a coordinator once. */
+  private void fetchProcesses() {
+    for (String nodeId : coordinatorIds) {
+      if (!nodeId.equals(transport.getNodeId())
+          && askedIncarnations.getOrDefault(nodeId, -1L) != transport.getPeerIncarnation(nodeId)) {
+        var _ =
+            transport
+                .call(nodeId, new GetProcesses())
+                .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
+                .thenAccept(reply -> addReplaced(nodeId, reply));
+      }
+    }
+  }
+
+  private synchronized void addReplaced(String sourceId, Processes reply) {
+    askedIncarnations.put(sourceId, transport.getPeerIncarnation(sourceId));
+    replaced.addAll(reply.replaced);
+    disconnectProcesses(reply.replaced);
+  }
+
+  private void disconnectProcesses(Set<ProcessId> processes) {
+    processes.stream()
         .filter(process -> transport.getPeerIncarnation(process.nodeId) == process.incarnation)
         .forEach(process -> transport.disconnect(process.nodeId, "it has been replaced"));
   }
@@ -91,6 +125,7 @@ final class CoordinatorFence implements AutoCloseable {
   }
 
   private void saveProcesses() {
+    fetchProcesses();
     Processes processes = advanceTick();
     if (writeDelayTickCount > 0) {
       writeDelayTickCount--;

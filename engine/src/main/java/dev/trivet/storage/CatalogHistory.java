@@ -37,6 +37,8 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
   /** Lies above every version and below every derived offset. */
   private static final long SINGLE_RECORD_OFFSET = 1L << 31;
 
+  private static final long UNCOMPARED_RETIREMENT_OFFSET = SINGLE_RECORD_OFFSET + 1;
+
   public static long toStartOffset(long idOffset) {
     return idOffset >>> 16;
   }
@@ -57,6 +59,19 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
   /** Returns the last version of {@link #withSingleRecord}, or 0. */
   public long findSingleRecordVersion() {
     return lastVersions.getOrDefault(SINGLE_RECORD_OFFSET, 0L);
+  }
+
+  /** Marks that a worker has retired which may know of entries that this history lacks. */
+  public CatalogHistory withUncomparedRetirement(long version) {
+    return withEntry(UNCOMPARED_RETIREMENT_OFFSET, version);
+  }
+
+  /** Returns whether no start has been confirmed since {@link #withUncomparedRetirement}. */
+  public boolean hasUncomparedRetirement() {
+    Long version = lastVersions.get(UNCOMPARED_RETIREMENT_OFFSET);
+    return version != null
+        && listConfirmedStarts().stream()
+            .allMatch(offset -> lastVersions.getOrDefault(offset | CONFIRMATION_BIT, 0L) < version);
   }
 
   public CatalogHistory merge(CatalogHistory other) {

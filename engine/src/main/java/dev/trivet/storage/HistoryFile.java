@@ -1,12 +1,12 @@
 package dev.trivet.storage;
 
-import dev.trivet.io.DirectoryIdentity;
-import java.util.HashMap;
-import java.util.Map;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.DirectoryIdentity;
 import dev.trivet.io.Disk;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -83,14 +83,18 @@ public final class HistoryFile {
   }
 
   private static CatalogHistory readCopy(Disk disk) {
-    return RecordFiles.readRecord(disk, FILE_NAME, CatalogHistory.class).orElse(CatalogHistory.EMPTY);
+    return RecordFiles.readRecord(disk, FILE_NAME, CatalogHistory.class)
+        .orElse(CatalogHistory.EMPTY);
   }
 
   /** Omits another cluster's disk that has been mounted over a data directory since the start. */
   private List<Disk> listOwnDisks() {
     List<Long> ownIds = List.of(CatalogHistory.NO_ID, getHistory().clusterId());
     return identities.entrySet().stream()
-        .filter(disk -> !disk.getValue().hasChanged() || ownIds.contains(readCopy(disk.getKey()).clusterId()))
+        .filter(
+            disk ->
+                !disk.getValue().hasChanged()
+                    || ownIds.contains(readCopy(disk.getKey()).clusterId()))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -98,7 +102,8 @@ public final class HistoryFile {
   /** Concurrent updates share one write. Returns whether any copy is current. */
   private synchronized boolean writeCopies() {
     CatalogHistory current = getHistory();
-    if (!current.equals(writtenHistory) && RecordFiles.tryWriteCopies(listOwnDisks(), FILE_NAME, current)) {
+    if (!current.equals(writtenHistory)
+        && RecordFiles.tryWriteCopies(listOwnDisks(), FILE_NAME, current)) {
       writtenHistory = current;
     }
     return current.equals(writtenHistory);

@@ -45,6 +45,7 @@ final class CatalogEditor {
   private @Nullable Placement placement;
   private @Nullable String skippedLabel;
   private boolean hasDeletedRows;
+  private boolean lacksSingleRecord;
 
   CatalogEditor(CatalogState state, long idOffset) {
     initialState = state;
@@ -61,6 +62,7 @@ final class CatalogEditor {
     loadHistory = new ArrayList<>(state.loadHistory());
     labels = state.labels();
     lastRemoval = state.lastRemoval();
+    lacksSingleRecord = state.lacksSingleRecord();
   }
 
   static Table getTable(Map<String, Table> tables, long tableId) {
@@ -79,10 +81,14 @@ final class CatalogEditor {
         requireEpoch(set.placement().epoch() - 1);
         placement = set.placement();
       }
-      case Change.SetForeignNodes set -> foreignNodeIds = set.nodeIds();
+      case Change.SetForeignNodes set -> {
+        foreignNodeIds = set.nodeIds();
+        lacksSingleRecord = set.lacksSingleRecord();
+      }
       case Change.ConfirmRemoval confirm ->
           lastRemoval = confirm.version() > lastRemoval.version() ? confirm : lastRemoval;
       case Change.MarkSingleRecord _ -> history = history.withSingleRecord(version);
+      case Change.MarkUncomparedRetirement _ -> history = history.withUncomparedRetirement(version);
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
       case Change.Require require -> require.preconditions().forEach(this::addPrecondition);
@@ -141,7 +147,8 @@ final class CatalogEditor {
         Map.copyOf(runningLoads),
         List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
         labels,
-        lastRemoval);
+        lastRemoval,
+        lacksSingleRecord);
   }
 
   private void addPrecondition(Precondition precondition) {

@@ -58,7 +58,8 @@ public final class CatalogSnapshot implements AutoCloseable {
             Map.of(),
             List.of(),
             Map.of(),
-            Change.ConfirmRemoval.NONE);
+            Change.ConfirmRemoval.NONE,
+            false);
     return new CatalogSnapshot(state, () -> {});
   }
 

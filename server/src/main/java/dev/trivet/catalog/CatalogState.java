@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param loadHistory the most recent finished loads, oldest first
  * @param labels every committed label
  * @param lastRemoval the last version that removed loads and that two workers have confirmed
+ * @param lacksSingleRecord whether a foreign worker knows of a commit that only one had recorded
  */
 public record CatalogState(
     long version,
@@ -38,7 +39,8 @@ public record CatalogState(
     Map<Long, LoadRecord> runningLoads,
     List<LoadRecord> loadHistory,
     Map<String, LabelCommit> labels,
-    Change.ConfirmRemoval lastRemoval) {
+    Change.ConfirmRemoval lastRemoval,
+    boolean lacksSingleRecord) {
   public static final CatalogState EMPTY =
       new CatalogState(
           0,
@@ -52,7 +54,8 @@ public record CatalogState(
           Map.of(),
           List.of(),
           Map.of(),
-          Change.ConfirmRemoval.NONE);
+          Change.ConfirmRemoval.NONE,
+          false);
 
   /**
    * The version that committed a label, its first load, and the tables of all its loads.
@@ -118,7 +121,8 @@ public record CatalogState(
    * a worker on the wrong directory, which must not stop the cluster.
    */
   public boolean isBehind() {
-    return placement != null && foreignNodeIds.size() >= placement.getReplicaCount();
+    return lacksSingleRecord
+        || (placement != null && foreignNodeIds.size() >= placement.getReplicaCount());
   }
 
   /** Throws if an answer might lack acknowledged rows, and a commit might fork the history. */
@@ -181,7 +185,8 @@ public record CatalogState(
         runningLoads,
         loadHistory,
         labels,
-        lastRemoval);
+        lastRemoval,
+        lacksSingleRecord);
   }
 
   /** Returns a transaction's view of its uncommitted {@code changes}. */

@@ -25,7 +25,7 @@ public sealed interface Change {
   record SetPlacement(Placement placement) implements Change {}
 
   /** Records that exactly {@code nodeIds} know of entries that this catalog lacks. */
-  record SetForeignNodes(List<String> nodeIds) implements Change {}
+  record SetForeignNodes(List<String> nodeIds, boolean lacksSingleRecord) implements Change {}
 
   /** Records that the workers {@code nodeIds} have stored {@code version}, which removed loads. */
   record ConfirmRemoval(long version, List<String> nodeIds) implements Change {
@@ -34,6 +34,9 @@ public sealed interface Change {
 
   /** Marks in the history that fewer than two workers have recorded an earlier entry. */
   record MarkSingleRecord() implements Change {}
+
+  /** Marks in the history that this entry retires a worker while the catalog may be old. */
+  record MarkUncomparedRetirement() implements Change {}
 
   /** Rejects the entry unless the placement is at {@code epoch}. */
   record RequireEpoch(long epoch) implements Change {}

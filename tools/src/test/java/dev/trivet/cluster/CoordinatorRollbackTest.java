@@ -104,15 +104,26 @@ class CoordinatorRollbackTest extends LoadFixture {
 
     assertScansFail(SqlState.CANNOT_CONNECT_NOW, COORDINATOR);
     executeSql("CALL trivet.retire_workers('worker-0')");
+    cluster.killNode(COORDINATOR);
+    restartNode(COORDINATOR);
+    InProcessCluster.waitUntil(
+        "the other workers are up",
+        () -> cluster.getCoordinator(COORDINATOR).getMembership().getUpWorkers().size() == 3);
     assertThatThrownBy(() -> executeSql("TABLE t")).hasMessageContaining("[worker-1]");
     executeSql("CALL trivet.retire_workers('worker-1')");
     commitLoad(0);
     assertLoads(0);
   }
 
-  @Test
-  void lostDefinitionIsNoticedAlthoughOnlyOneWorkerRan() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostDefinitionIsNoticedAlthoughOnlyOneWorkerRan(boolean isLate) throws Exception {
     loseDefinitionWithout(List.of("worker-1"));
+    restartNode(isLate ? "worker-1" : "worker-0");
+    if (isLate) {
+      executeSql("TABLE t");
+    }
+    restartNode(isLate ? "worker-0" : "worker-1");
 
     assertThatThrownBy(() -> executeSql("TABLE t"))
         .hasMessageContaining("[worker-0] have files of a newer");
@@ -123,6 +134,7 @@ class CoordinatorRollbackTest extends LoadFixture {
   @Test
   void lostDefinitionIsNoticedAlthoughNoWorkerRan() throws Exception {
     loseDefinitionWithout(List.of("worker-0", "worker-1"));
+    cluster.getWorkerIds().forEach(this::restartNode);
 
     ExpectedFailure.assertBugShows(
         301,
@@ -138,8 +150,7 @@ class CoordinatorRollbackTest extends LoadFixture {
     executeSql("ALTER TABLE t RENAME TO renamed");
     cluster.getNodeIds().stream().filter(id -> !downIds.contains(id)).forEach(cluster::killNode);
     restoreDisks(COORDINATOR);
-    cluster.getNodeIds().forEach(cluster::startNode);
-    cluster.waitUntilReady();
+    restartNode(COORDINATOR);
   }
 
   private void saveRunningCatalog() throws IOException {

@@ -180,6 +180,17 @@ class ForeignDirectoryTest extends LoadFixture {
     assertThat(files).isNotEmpty().noneMatch(Files::exists);
   }
 
+  @Test
+  void restoredWorkersAreNoticedAfterTwoDeletionsThatEmptyALoad() throws Exception {
+    startCluster(InProcessOptions.ofWorkers(2));
+    executeSql("CREATE TABLE pair AS SELECT i FROM generate_series(1, 2) g(i)");
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    executeSql("BEGIN; DELETE FROM pair WHERE i = 1; DELETE FROM pair WHERE i = 2; COMMIT");
+
+    startWorkersAndAssertKept(restoreWorkers(cluster.getWorkerIds()));
+  }
+
   /** A commit gives the first two restored workers the newest history before the third starts. */
   @Test
   void restoredSourcesOfARewriteOutlastACommitAndALateWorker() throws Exception {
@@ -393,7 +404,8 @@ class ForeignDirectoryTest extends LoadFixture {
     }
     startClusterWithTable(options);
     waitForHistoryFiles(cluster);
-    String logName = directory.relativize(listFiles(nodeId, ".*/log_.*").getFirst()).toString();
+    String logName =
+        otherDirectory.relativize(listFiles("other/" + nodeId, ".*/log_.*").getFirst()).toString();
     byte[] log = Files.readAllBytes(otherDirectory.resolve(logName));
     replaceDisks(nodeId, otherDirectory.resolve(nodeId));
 

@@ -1,23 +1,21 @@
 package dev.trivet.cluster;
 
-import dev.trivet.knownbugs.ExpectedFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Credential;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.storage.RecordFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -30,22 +28,28 @@ class ReplacedCoordinatorTest extends LoadFixture {
 
   /** Its successor has stopped, so no connected process of the same node id keeps it out. */
   @Test
-  void replacedProcessStaysRefusedAfterRestarts() {
+  void replacedProcessStaysRefusedAfterRestarts() throws IOException {
     startCluster(3, 1);
     ProcessId replaced =
         new ProcessId(COORDINATOR, cluster.getNode(COORDINATOR).getTransport().getIncarnation());
-    Set<String> nodeIds = Set.of("coordinator-1", "worker-0");
+    List<String> peerIds = List.of("coordinator-1", "coordinator-2", "worker-0");
     InProcessCluster.waitUntil(
         "the process is recorded",
-        () -> nodeIds.stream().allMatch(id -> readProcesses(id).current.contains(replaced)));
+        () -> peerIds.stream().allMatch(id -> readProcesses(id).current.contains(replaced)));
     cluster.killNode(COORDINATOR);
     restartNode(COORDINATOR);
     InProcessCluster.waitUntil(
         "the replacement is recorded",
-        () -> nodeIds.stream().allMatch(id -> readProcesses(id).replaced.contains(replaced)));
+        () -> peerIds.stream().allMatch(id -> readProcesses(id).replaced.contains(replaced)));
+    cluster.killNode("coordinator-1");
+    eraseDisks("coordinator-1");
+    restartNode("coordinator-1");
+    InProcessCluster.waitUntil(
+        "the empty disk has the list",
+        () -> readProcesses("coordinator-1").replaced.contains(replaced));
     cluster.killNode(COORDINATOR);
 
-    for (String nodeId : nodeIds) {
+    for (String nodeId : peerIds) {
       cluster.killNode(nodeId);
       cluster.startNode(nodeId);
       assertThat(isDialerRefused(nodeId, replaced.incarnation)).isTrue();
@@ -72,7 +76,10 @@ class ReplacedCoordinatorTest extends LoadFixture {
   /** All other nodes have new addresses, so the old pair reaches none of them. */
   @Test
   void replacedPairWithoutContactServesNoOldCatalog() throws IOException {
-    InProcessOptions options = InProcessOptions.ofWorkers(1).withCoordinatorCount(3).withTiming(InProcessOptions.QUICK_FAILURES);
+    InProcessOptions options =
+        InProcessOptions.ofWorkers(1)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES);
     startClusterWithTable(options);
     openSnapshot("coordinator-2").close();
     Path newDirectory = directory.resolve("new");
@@ -81,11 +88,17 @@ class ReplacedCoordinatorTest extends LoadFixture {
       copyDirectory(directory.resolve(nodeId), newDirectory.resolve(nodeId));
     }
     try (InProcessCluster successors = InProcessCluster.start(newDirectory, options)) {
-      successors.getCoordinator(COORDINATOR).getCatalog().commitChanges(List.of(new Change.DropTable(tableId, false)));
+      successors
+          .getCoordinator(COORDINATOR)
+          .getCatalog()
+          .commitChanges(List.of(new Change.DropTable(tableId, false)));
     }
 
     try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
-      ExpectedFailure.assertBugShows(510, "Expecting empty", () -> assertThat(snapshot.getState().tables().keySet()).isEmpty());
+      ExpectedFailure.assertBugShows(
+          510,
+          "Expecting empty",
+          () -> assertThat(snapshot.getState().tables().keySet()).isEmpty());
     }
   }
 
@@ -100,8 +113,12 @@ class ReplacedCoordinatorTest extends LoadFixture {
     try (Transport dialer =
         new Transport(new TransportConfig(COORDINATOR, incarnation, null, secret, 1))) {
       dialer.setAddress(nodeId, cluster.getNode(nodeId).getTransport().getAddress());
-      boolean hasAnswered = Futures.await(dialer.call(nodeId, new Ping()).exceptionally(_ -> false));
-      assertThat(dialer.isRefused()).isNotEqualTo(hasAnswered);
+      // A failed dial of the stopped coordinator can end the session that this dialer has joined.
+      InProcessCluster.waitUntil(
+          nodeId + " has answered or refused",
+          () ->
+              Futures.await(dialer.call(nodeId, new Ping()).exceptionally(_ -> false))
+                  || dialer.isRefused());
       return dialer.isRefused();
     }
   }

@@ -1,8 +1,8 @@
 package dev.trivet.knownbugs;
 
-import dev.trivet.catalog.Change;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.CatalogState.LabelCommit;
+import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.storage.CatalogHistory;
@@ -40,7 +40,8 @@ class EarlierReleaseLabelTest {
             Map.of(),
             List.of(),
             labels,
-            Change.ConfirmRemoval.NONE);
+            Change.ConfirmRemoval.NONE,
+            false);
 
     ExpectedFailure.assertBugShows(
         84,

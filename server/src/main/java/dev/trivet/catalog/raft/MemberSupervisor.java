@@ -1,10 +1,9 @@
 package dev.trivet.catalog.raft;
 
-import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
-import dev.trivet.io.DirectoryIdentity;
 import dev.trivet.catalog.raft.HistoryGuard.LogSummary;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.DirectoryIdentity;
 import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
@@ -18,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +74,8 @@ final class MemberSupervisor implements AutoCloseable {
   /** Returns why this node knows of no leader. */
   String explainMissingLeader() {
     if (isDirectoryReplaced) {
-      return "its data directory %s has been mounted over or replaced; restart it".formatted(disk.getRoot());
+      return "its data directory %s has been mounted over or replaced; restart it"
+          .formatted(disk.getRoot());
     }
     Corruption current = corruption;
     if (current != null) {
@@ -151,7 +152,8 @@ final class MemberSupervisor implements AutoCloseable {
       member = new RaftMember(transport, disk, memberIds, electionTimeout);
     } catch (IOException | RuntimeException e) {
       if (memberIds.size() > 1 && isDiskFull(e)) {
-        LOG.error("the catalog in {} opens once its disk has space: {}", disk.getRoot(), e.toString());
+        LOG.error(
+            "the catalog in {} opens once its disk has space: {}", disk.getRoot(), e.toString());
         return;
       }
       if (memberIds.size() == 1 || !isCorruption(e)) {
@@ -209,16 +211,15 @@ final class MemberSupervisor implements AutoCloseable {
     return Throwables.getCausalChain(error).stream()
         .anyMatch(
             cause ->
-                (cause instanceof TrivetException known && known.getSqlState() == SqlState.DISK_FULL)
+                (cause instanceof TrivetException known
+                        && known.getSqlState() == SqlState.DISK_FULL)
                     || cause.toString().contains("No space left"));
   }
 
   /** Ratis reports bad bytes by many exception types, so this rules out the other causes. */
   private static boolean isCorruption(Throwable error) {
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      if (cause instanceof Error
-          || cause instanceof FileSystemException
-          || isDiskFull(cause)) {
+      if (cause instanceof Error || cause instanceof FileSystemException || isDiskFull(cause)) {
         return false;
       }
       if (cause instanceof TrivetException known) {

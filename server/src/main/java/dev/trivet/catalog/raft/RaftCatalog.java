@@ -262,7 +262,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     if (transport.isRefused()) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW,
-          "another process has replaced coordinator %s; stop this one".formatted(transport.getNodeId()));
+          "another process has replaced coordinator %s; stop this one"
+              .formatted(transport.getNodeId()));
     }
     QuorumDeadline deadline = new QuorumDeadline(transport, clock, memberIds, quorumTimeout);
     while (true) {

@@ -78,14 +78,20 @@ public record ClusterResizer(Catalog catalog, Membership membership) {
   private void changePlacement(UnaryOperator<Placement> change) {
     while (true) {
       Placement current;
+      boolean mayBeBehind;
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
         current = snapshot.getPlacement();
+        mayBeBehind = snapshot.mayBeBehind();
       }
       membership.awaitStableView();
       Placement changed = change.apply(current);
+      List<Change> changes = new ArrayList<>(List.of(new Change.SetPlacement(changed)));
+      if (mayBeBehind && !changed.getNodeIds().containsAll(current.getNodeIds())) {
+        changes.add(new Change.MarkUncomparedRetirement());
+      }
       try {
         if (changed.epoch() != current.epoch()) {
-          catalog.commitChanges(List.of(new Change.SetPlacement(changed)));
+          catalog.commitChanges(changes);
         }
         return;
       } catch (TrivetException e) {

@@ -77,13 +77,17 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
       nodeIds.removeAll(inventory.getNodeIds());
       nodeIds.removeIf(nodeId -> !snapshot.getPlacement().isMember(nodeId));
       nodeIds.addAll(findWorkers(earlier, inventory, snapshot.getState()));
-      if (List.copyOf(nodeIds).equals(recordedIds)) {
+      boolean wasLacking = snapshot.getState().lacksSingleRecord();
+      boolean isLacking =
+          lacksSingleRecord(snapshot.getState(), inventory)
+              || (wasLacking && !inventory.getNodeIds().containsAll(nodeIds));
+      if (List.copyOf(nodeIds).equals(recordedIds) && isLacking == wasLacking) {
         return snapshot.getState();
       }
       if (!recordedIds.containsAll(nodeIds)) {
         LOG.error(CatalogState.describeForeignNodes(nodeIds));
       }
-      catalog.commitChanges(List.of(new Change.SetForeignNodes(List.copyOf(nodeIds))));
+      catalog.commitChanges(List.of(new Change.SetForeignNodes(List.copyOf(nodeIds), isLacking)));
     }
     return readState();
   }
@@ -93,6 +97,13 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
     Set<String> nodeIds = new TreeSet<>(inventory.findForeignNodes(state.history()));
     nodeIds.addAll(new RestoredWorkers(earlier, inventory, state).findForeignWorkers());
     return nodeIds;
+  }
+
+  /** Returns whether a worker knows of a lost commit that fewer than two had recorded. */
+  static boolean lacksSingleRecord(CatalogState state, ClusterInventory inventory) {
+    long version = state.history().findSingleRecordVersion();
+    return inventory.replies().values().stream()
+        .anyMatch(reply -> reply.history().findSingleRecordVersion() > version);
   }
 
   /** The other catalog may have merged or rewritten the missing sections into its own loads. */

@@ -1,9 +1,9 @@
 package dev.trivet.coordinator.maintenance;
 
-import java.util.Collections;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.storage.StorageMessages.Inventory;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,8 @@ import java.util.function.Predicate;
 record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, CatalogState state) {
   /**
    * Returns those that an operator must restore or release. A worker misses a removal in most
-   * outages, so that counts only once all members have answered, and one has lost what it confirmed.
+   * outages, so that counts only once all members have answered, and one has lost what it
+   * confirmed.
    */
   Set<String> findForeignWorkers() {
     List<Long> startOffsets = earlier.history().listConfirmedStarts();
@@ -38,8 +39,9 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
   /** Returns those on which nothing may be deleted until other workers or sections return. */
   List<String> findSuspectedWorkers() {
     List<String> outdatedIds = listWorkersBeforeRemoval();
+    List<String> absentIds = hasLostConfirmation() ? listAbsentMembers() : listAwaitedMembers();
     return !outdatedIds.isEmpty() && (mayHaveLostConfirmation() || lacksAnySection())
-        ? selectRestored(outdatedIds, listAwaitedMembers().size(), true)
+        ? selectRestored(outdatedIds, absentIds.size(), true)
         : List.of();
   }
 
@@ -49,7 +51,8 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
    */
   List<String> findLaggingWorkers() {
     boolean isComparable =
-        listWorkersBeforeRemoval().size() < inventory.replies().size()
+        inventory.replies().size() - listWorkersBeforeRemoval().size()
+                >= getPlacement().getReplicaCount()
             || listAbsentMembers().isEmpty()
             || !mayHaveLostConfirmation();
     long minVersion = Math.max(1, earlier.lastRemoval().version());
@@ -67,7 +70,8 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
   }
 
   private boolean mayHaveLostConfirmation() {
-    return hasLostConfirmation() || !Collections.disjoint(earlier.lastRemoval().nodeIds(), listAwaitedMembers());
+    return hasLostConfirmation()
+        || !Collections.disjoint(earlier.lastRemoval().nodeIds(), listAwaitedMembers());
   }
 
   private List<String> listAwaitedMembers() {

@@ -42,10 +42,6 @@ public final class RollbackGuard implements AutoCloseable {
   private final RaftCatalog catalog;
   private final Membership membership;
   private final Set<Long> verifiedIncarnations = ConcurrentHashMap.newKeySet();
-
-  /** Includes retired ones: the retirement of one worker must not hide the other's record. */
-  private final Set<String> awaitedIds = ConcurrentHashMap.newKeySet();
-
   private final PeriodicTask checks;
   private volatile boolean hasChecked;
   private volatile boolean needsConfirmation;
@@ -99,12 +95,11 @@ public final class RollbackGuard implements AutoCloseable {
     if (!isVerified() || !verifiedIncarnations.containsAll(incarnations)) {
       if (!hasVerifiedQuorum()) {
         checkWorkers();
-        if (!isVerified()) {
+        if (!isVerified() || catalog.getLocalState().history().hasUncomparedRetirement()) {
           needsConfirmation = true;
         }
       }
       verifiedIncarnations.add(transport.getIncarnation());
-      awaitedIds.clear();
       hasChecked = true;
     }
     if (needsConfirmation) {
@@ -155,9 +150,7 @@ public final class RollbackGuard implements AutoCloseable {
     List<WorkerStatus> workers = membership.getUpWorkers();
     // Inventories can be large, so none is fetched while too many workers are missing.
     checkUncomparedWorkers(
-        Objects.requireNonNull(catalog.getLocalState().placement()),
-        workers.stream().map(WorkerStatus::getNodeId).toList(),
-        List.of());
+        catalog.getLocalState(), workers.stream().map(WorkerStatus::getNodeId).toList(), List.of());
     CatalogState earlier = catalog.getLocalState();
     ClusterInventory inventory = ClusterInventory.fetch(transport, membership, workers);
     // This snapshot follows the inventory, so it has every entry of this history that a worker has.
@@ -165,28 +158,27 @@ public final class RollbackGuard implements AutoCloseable {
       Set<String> foreignIds =
           new ForeignFiles(catalog, membership, transport)
               .findWorkers(earlier, inventory, snapshot.getState());
-      long singleRecordVersion = snapshot.getState().history().findSingleRecordVersion();
       if (foreignIds.size() >= snapshot.getPlacement().getReplicaCount()
-          || inventory.replies().values().stream()
-              .anyMatch(reply -> reply.history().findSingleRecordVersion() > singleRecordVersion)) {
+          || ForeignFiles.lacksSingleRecord(snapshot.getState(), inventory)) {
         throw new TrivetException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             CatalogState.describeForeignNodes(foreignIds));
       }
-      checkUncomparedWorkers(snapshot.getPlacement(), inventory.replies().keySet(), foreignIds);
+      checkUncomparedWorkers(snapshot.getState(), inventory.replies().keySet(), foreignIds);
     }
   }
 
-  private void checkUncomparedWorkers(
-      Placement placement, Collection<String> comparedIds, Collection<String> foreignIds) {
-    awaitedIds.addAll(placement.getNodeIds());
-    placement.replacedNodeIds().forEach(awaitedIds::remove);
-    Set<String> nodeIds = new TreeSet<>(awaitedIds);
+  private static void checkUncomparedWorkers(
+      CatalogState state, Collection<String> comparedIds, Collection<String> foreignIds) {
+    Placement placement = Objects.requireNonNull(state.placement());
+    Set<String> nodeIds = new TreeSet<>(placement.getNodeIds());
     comparedIds.forEach(nodeIds::remove);
+    placement.replacedNodeIds().forEach(nodeIds::remove);
     nodeIds.addAll(foreignIds);
-    boolean mayHaveCommit = nodeIds.size() >= placement.getReplicaCount();
-    nodeIds.removeIf(nodeId -> !placement.isMember(nodeId));
-    if (mayHaveCommit && !nodeIds.isEmpty()) {
+    // The retired worker may have had the other record.
+    if (nodeIds.size() >= placement.getReplicaCount()
+        || (state.history().hasUncomparedRetirement()
+            && nodeIds.stream().anyMatch(placement::isMember))) {
       throw new TrivetException(
           SqlState.CANNOT_CONNECT_NOW,
           ("coordinators have restarted, and workers %s may know of commits that the catalog lacks:"

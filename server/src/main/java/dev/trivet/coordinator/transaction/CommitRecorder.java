@@ -1,7 +1,5 @@
 package dev.trivet.coordinator.transaction;
 
-import java.util.concurrent.Future;
-import java.util.Map;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -12,9 +10,13 @@ import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StorageMessages.RecordHistory;
 import dev.trivet.storage.StorageMessages.RecordRemoval;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -22,6 +24,7 @@ import java.util.function.Predicate;
 /** Records commits on workers, so that a rollback of the catalog or of the workers is noticed. */
 public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
   private static final long TIMEOUT_MILLIS = 2000;
+  private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(100);
 
   /**
    * Asks one worker more than it waits for, so that a frozen one causes no delay. If they are slow,
@@ -39,21 +42,25 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
             sendRecord(nodeIds.stream().filter(isUsable).toList(), request, copyCount));
   }
 
-  /** Returns whether {@code change} takes a load of {@code table} out of the catalog. */
-  static boolean removesLoads(Change change, Table table) {
-    return switch (change) {
-      case Change.DropTable drop -> drop.tableId() == table.id() && !table.loads().isEmpty();
-      case Change.TruncateTable truncate ->
-          truncate.tableId() == table.id() && !table.loads().isEmpty();
-      case Change.DeleteRows delete ->
-          delete.tableId() == table.id()
-              && table.loads().stream()
-                  .anyMatch(
-                      load ->
-                          delete.rowCounts().getOrDefault(load.loadId(), 0L)
-                              == load.getLiveRowCount());
-      default -> false;
-    };
+  /** Returns whether {@code changes} together take a load of {@code table} out of the catalog. */
+  static boolean removesLoads(List<Change> changes, Table table) {
+    Map<Long, Long> deletedCounts = new HashMap<>();
+    for (Change change : changes) {
+      if ((change instanceof Change.DropTable drop && drop.tableId() == table.id())
+          || (change instanceof Change.TruncateTable truncate
+              && truncate.tableId() == table.id())) {
+        return !table.loads().isEmpty();
+      }
+      if (change instanceof Change.DeleteRows delete && delete.tableId() == table.id()) {
+        delete
+            .rowCounts()
+            .forEach((loadId, count) -> deletedCounts.merge(loadId, count, Long::sum));
+      }
+    }
+    return !deletedCounts.isEmpty()
+        && table.loads().stream()
+            .anyMatch(
+                load -> deletedCounts.getOrDefault(load.loadId(), 0L) >= load.getLiveRowCount());
   }
 
   /** Records a commit without loads. If only one worker can, its record counts as two. */
@@ -70,8 +77,12 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
   void recordRemoval(Catalog catalog, long version) {
     CatalogState state = catalog.getLocalState();
     Map<String, CompletableFuture<Void>> replies =
-        transport.callAll(listUsableWorkers(state), new RecordRemoval(state.lastRemoval().version(), version));
-    if (Futures.await(countCopies(replies, Objects.requireNonNull(state.placement()).getReplicaCount()))) {
+        transport.callAll(
+            listUsableWorkers(state), new RecordRemoval(state.lastRemoval().version(), version));
+    if (Futures.await(
+        countCopies(replies, Objects.requireNonNull(state.placement()).getReplicaCount()))) {
+      // Each further worker that is named can reveal a restore by itself.
+      Futures.awaitQuietly(replies.values(), STRAGGLER_TIMEOUT);
       List<String> nodeIds =
           replies.entrySet().stream()
               .filter(reply -> reply.getValue().state() == Future.State.SUCCESS)
@@ -94,8 +105,11 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
     return countCopies(transport.callAll(nodeIds, request), copyCount);
   }
 
-  /** Completes with true once {@code copyCount} calls have succeeded, or else when all have ended. */
-  private static CompletableFuture<Boolean> countCopies(Map<String, CompletableFuture<Void>> calls, int copyCount) {
+  /**
+   * Completes with true once {@code copyCount} calls have succeeded, or else when all have ended.
+   */
+  private static CompletableFuture<Boolean> countCopies(
+      Map<String, CompletableFuture<Void>> calls, int copyCount) {
     AtomicInteger missingCount = new AtomicInteger(copyCount);
     CompletableFuture<Boolean> isRecorded = new CompletableFuture<>();
     CompletableFuture<?>[] replies =

@@ -73,7 +73,8 @@ final class FixedSnapshots {
         fixed.runningLoads(),
         fixed.loadHistory(),
         fixed.labels(),
-        fixed.lastRemoval());
+        fixed.lastRemoval(),
+        fixed.lacksSingleRecord());
   }
 
   private static boolean differsOnlyByMerges(Table seen, Table current) {

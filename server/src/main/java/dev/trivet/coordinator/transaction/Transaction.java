@@ -408,12 +408,11 @@ public final class Transaction implements AutoCloseable {
   }
 
   private boolean removesLoads() {
-    Collection<Table> tables = catalog.getLocalState().tables().values();
-    return Stream.concat(
-            definitionChanges.stream(), rowChanges.stream().map(RowChange::createChange))
-        .anyMatch(
-            change ->
-                tables.stream().anyMatch(table -> CommitRecorder.removesLoads(change, table)));
+    List<Change> changes =
+        Stream.concat(definitionChanges.stream(), rowChanges.stream().map(RowChange::createChange))
+            .toList();
+    return catalog.getLocalState().tables().values().stream()
+        .anyMatch(table -> CommitRecorder.removesLoads(changes, table));
   }
 
   /** Needs a quorum, so a commit without one is refused and not left with an unknown outcome. */

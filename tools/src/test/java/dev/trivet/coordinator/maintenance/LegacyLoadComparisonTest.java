@@ -1,9 +1,9 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.catalog.Change;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
@@ -173,7 +173,8 @@ class LegacyLoadComparisonTest {
             Map.of(),
             List.of(),
             Map.of(),
-            Change.ConfirmRemoval.NONE);
+            Change.ConfirmRemoval.NONE,
+            false);
     return placement.getNodeIds().stream()
         .map(new LegacyLoadComparison(state, inventories, contradictedIds)::getVerdict)
         .toList();
