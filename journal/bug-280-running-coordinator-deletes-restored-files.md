@@ -17,7 +17,11 @@ so they get `has_foreign_files` only if all members run and fewer than two are c
 missing, they only keep their unused files.
 
 **Cost.** Such a commit syncs one more small file on each worker, waits for two, and adds a catalog entry. It was not
-timed. A removal whose coordinator dies before the confirmation leaves no evidence until the next one.
+timed. A slow worker adds up to 100 ms.
+
+**What remains.** A removal leaves no evidence if fewer than two workers can store it, because they are down or full, or
+if its coordinator dies first. Until the next one, restored workers then have the same files as workers that were down
+since that commit. `ForeignDirectoryTest.restoredWorkersAreNoticedAfterADropThatOnlyOneRecorded` is an expected failure.
 
 **Test.** In `ForeignDirectoryTest`: `coordinatorThatRunsDuringARestoreDeletesNoRestoredFile`,
 `coordinatorThatRanDuringTheBackupDeletesNoRestoredFile` and `restoredSourcesOfARewriteOutlastACommitAndALateWorker`.

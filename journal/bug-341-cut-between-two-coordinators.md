@@ -7,7 +7,7 @@
 **Cause.** It received no entries, while the leader kept its quorum with the third.
 
 **Fix.** Each follower asks the other once a second whether it reaches the leader. After three denials it starts an
-election, if it reaches the leader and most of its workers. A resignation would not do, because the cut-off follower
+election, if it reaches the leader and most of the workers. A resignation would not do, because the cut-off follower
 could win.
 
 **Cost.** Two small calls a second for each follower. Statements on the cut-off one wait for the election.

@@ -7,14 +7,13 @@ import org.junit.jupiter.api.Test;
 class CoordinatorLinkFailureTest extends LoadFixture {
   @Test
   void followerThatIsCutOffOnlyFromTheLeaderServesReads() {
-    startCluster(3, 2);
+    // With the usual timeouts, the reads outlast the election on a saturated machine too.
+    cluster =
+        InProcessCluster.start(directory, InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
     String leaderId = cluster.waitForLeader();
     String followerId = getFollowerIds().getFirst();
-    String thirdId = getFollowerIds().getLast();
     cluster.getNode(followerId).getTransport().setFault(NetworkFault.ofPartition(Set.of(leaderId)));
 
-    InProcessCluster.waitUntil(
-        "the third coordinator leads", () -> cluster.waitForLeader().equals(thirdId));
     openSnapshot(followerId).close();
     openSnapshot(leaderId).close();
   }

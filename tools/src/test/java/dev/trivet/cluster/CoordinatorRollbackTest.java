@@ -118,7 +118,7 @@ class CoordinatorRollbackTest extends LoadFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lostDefinitionIsNoticedAlthoughOnlyOneWorkerRan(boolean isLate) throws Exception {
-    loseDefinitionWithout(List.of("worker-1"));
+    loseDefinitionWithout(List.of("worker-1"), "ALTER TABLE t RENAME TO renamed");
     restartNode(isLate ? "worker-1" : "worker-0");
     if (isLate) {
       executeSql("TABLE t");
@@ -133,7 +133,7 @@ class CoordinatorRollbackTest extends LoadFixture {
 
   @Test
   void lostDefinitionIsNoticedAlthoughNoWorkerRan() throws Exception {
-    loseDefinitionWithout(List.of("worker-0", "worker-1"));
+    loseDefinitionWithout(List.of("worker-0", "worker-1"), "DROP TABLE t");
     cluster.getWorkerIds().forEach(this::restartNode);
 
     ExpectedFailure.assertBugShows(
@@ -142,12 +142,12 @@ class CoordinatorRollbackTest extends LoadFixture {
         () -> assertThatThrownBy(() -> executeSql("TABLE t")).isInstanceOf(SQLException.class));
   }
 
-  private void loseDefinitionWithout(List<String> downIds) throws Exception {
+  private void loseDefinitionWithout(List<String> downIds, String sql) throws Exception {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     commitLoad(0);
     downIds.forEach(cluster::killNode);
     saveRunningCatalog();
-    executeSql("ALTER TABLE t RENAME TO renamed");
+    executeSql(sql);
     cluster.getNodeIds().stream().filter(id -> !downIds.contains(id)).forEach(cluster::killNode);
     restoreDisks(COORDINATOR);
     restartNode(COORDINATOR);

@@ -8,6 +8,7 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,6 +190,20 @@ class ForeignDirectoryTest extends LoadFixture {
     executeSql("BEGIN; DELETE FROM pair WHERE i = 1; DELETE FROM pair WHERE i = 2; COMMIT");
 
     startWorkersAndAssertKept(restoreWorkers(cluster.getWorkerIds()));
+  }
+
+  @Test
+  void restoredWorkersAreNoticedAfterADropThatOnlyOneRecorded() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    cluster.killNode("worker-1");
+    executeSql("DROP TABLE t");
+    restoreDisks("worker-1");
+    List<Path> files = restoreWorkers(List.of("worker-0"));
+
+    ExpectedFailure.assertBugShows(280, "did not.*\\.data", () -> startWorkersAndAssertKept(files));
   }
 
   /** A commit gives the first two restored workers the newest history before the third starts. */

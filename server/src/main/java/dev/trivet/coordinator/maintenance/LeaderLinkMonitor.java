@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
@@ -35,9 +36,7 @@ public final class LeaderLinkMonitor implements AutoCloseable {
     this.catalog = catalog;
     this.membership = membership;
     pingTimeout = node.getConfig().timing().failureTimeout().dividedBy(6);
-    node.getTransport()
-        .register(
-            IsCutOff.class, request -> tryCall(request.nodeId, new Ping(), pingTimeout).isEmpty());
+    node.getTransport().register(IsCutOff.class, this::isCutOff);
     checks = new PeriodicTask("leader-link", pingTimeout, this::checkLinks);
     checks.start();
   }
@@ -47,12 +46,27 @@ public final class LeaderLinkMonitor implements AutoCloseable {
     checks.close();
   }
 
+  /**
+   * A refused connection takes as long as a silent one, so that a brief fault causes no election.
+   */
+  private boolean isCutOff(IsCutOff request) {
+    long startNanos = node.getClock().getNanoTime();
+    if (tryCall(request.nodeId, new Ping(), pingTimeout).isPresent()) {
+      return false;
+    }
+    node.getClock().sleep(pingTimeout.minusNanos(node.getClock().getNanoTime() - startNanos));
+    return true;
+  }
+
   private void checkLinks() {
     boolean isBetterLeader = catalog.findLeaderId().filter(this::isBetterThanLeader).isPresent();
     failedCheckCount = isBetterLeader ? failedCheckCount + 1 : 0;
     if (failedCheckCount == MAX_FAILED_CHECK_COUNT) {
       failedCheckCount = 0;
       catalog.startElection("another follower does not reach the leader");
+    } else if (isBetterLeader) {
+      // The election must start before the other follower's requests time out.
+      checks.trigger();
     }
   }
 
@@ -71,9 +85,11 @@ public final class LeaderLinkMonitor implements AutoCloseable {
   /** {@link LeaderIsolationMonitor} would end a leadership without most of the workers. */
   private boolean reachesLeaderAndItsWorkers(String leaderId) {
     int upCount = membership.getUpWorkers().size();
+    Placement placement = catalog.getLocalState().placement();
+    int memberCount = placement == null ? 0 : placement.nodes().size();
     return tryCall(leaderId, new GetStatus(), pingTimeout)
         .map(status -> status.workers().values().stream().filter(NodeState::isUp).count())
-        .filter(leaderCount -> leaderCount == 0 || 2L * upCount > leaderCount)
+        .filter(leaderCount -> 2 * leaderCount <= memberCount || 2 * upCount > memberCount)
         .isPresent();
   }
 
