@@ -26,6 +26,7 @@ record DirectoryRecovery(StripedFile file, IoAccount account) {
         .or(() -> findBackup(bucket));
   }
 
+  /** An intact directory that lacks {@code bucket} ends the search. */
   private Optional<Section> findBackup(int bucket) {
     return new SectionEntrySearch(file, account)
         .findLastMatch(
@@ -33,12 +34,13 @@ record DirectoryRecovery(StripedFile file, IoAccount account) {
             (data, index, offset) ->
                 SectionDirectory.isTrailer(data, index, SectionDirectory.FORMAT_VERSION)
                     ? readBackup(bucket, offset + TRAILER_BYTES)
-                    : Optional.empty());
+                    : Optional.empty())
+        .flatMap(sections -> sections.stream().findFirst());
   }
 
-  private Optional<Section> readBackup(int bucket, long end) {
+  private Optional<List<Section>> readBackup(int bucket, long end) {
     SectionDirectory backup = new SectionDirectory(file, account, () -> end, new byte[0]);
-    return DiskSet.tryRead(() -> backup.findSection(bucket)).orElse(Optional.empty());
+    return DiskSet.tryRead(() -> backup.findSection(bucket).stream().toList());
   }
 
   /**

@@ -116,12 +116,17 @@ final class SectionDirectory {
     return new Contents(sections, sections.size() == entries.size());
   }
 
-  /** Like {@link #readContents}, for one section of a file from version 2 on. */
+  /** Like {@link #readContents}, for one section from version 2 on. A damaged entry throws too. */
   Optional<Section> findSection(int bucket) {
     return readDirectory(readTrailer(), SectionDirectory::readEntry).stream()
         .filter(entry -> entry.bucket == bucket)
         .findFirst()
-        .flatMap(this::readSection);
+        .flatMap(
+            entry -> {
+              Optional<Section> section = readSection(entry);
+              checkIntact(section.isPresent(), "the entry of bucket " + bucket + " is damaged");
+              return section;
+            });
   }
 
   /** Returns the buckets whose entries and backups are intact, without their indexes in memory. */

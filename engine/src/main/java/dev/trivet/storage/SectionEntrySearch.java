@@ -21,8 +21,8 @@ record SectionEntrySearch(StripedFile file, IoAccount account) {
   private static final long MAX_SUFFIX_BYTES = 64 << 20;
 
   /** Tests {@code data[index]}, which is the byte at {@code offset} of the file. */
-  interface Matcher {
-    Optional<Section> findMatch(byte[] data, int index, long offset);
+  interface Matcher<T> {
+    Optional<T> findMatch(byte[] data, int index, long offset);
   }
 
   Optional<Section> findSection(int bucket, SectionIndex index) {
@@ -52,7 +52,7 @@ record SectionEntrySearch(StripedFile file, IoAccount account) {
   }
 
   /** Searches piece by piece from the end. {@code matcher} may read {@code maxMatchBytes}. */
-  Optional<Section> findLastMatch(int maxMatchBytes, Matcher matcher) {
+  <T> Optional<T> findLastMatch(int maxMatchBytes, Matcher<T> matcher) {
     int stepBytes = Math.max(PIECE_BYTES, maxMatchBytes);
     long fileEnd = findFileEnd();
     long searchStart = Math.max(0, fileEnd - MAX_SUFFIX_BYTES - maxMatchBytes);
@@ -61,7 +61,7 @@ record SectionEntrySearch(StripedFile file, IoAccount account) {
       byte[] data = new byte[(int) (end - start) + maxMatchBytes + ByteInput.PADDING_BYTES];
       copyReadableBytes(new ByteRange(start, Math.min(fileEnd, end + maxMatchBytes)), data, 0);
       for (int i = 0; i < end - start; i++) {
-        Optional<Section> match = matcher.findMatch(data, i, start + i);
+        Optional<T> match = matcher.findMatch(data, i, start + i);
         if (match.isPresent()) {
           return match;
         }

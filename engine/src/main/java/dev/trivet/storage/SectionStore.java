@@ -294,15 +294,17 @@ final class SectionStore {
    * which will hide what is written now. Returns the other {@code candidates}, if there are any.
    */
   private synchronized List<Disk> excludeEmptiedDisks(List<Disk> candidates) {
-    List<Disk> remaining = new ArrayList<>(candidates);
+    // A short file never had a part on every disk, so one part proves that a disk is present.
+    Set<Disk> presentDisks = new HashSet<>();
     for (LoadFiles load : loads.values()) {
       for (long fileId : load.retainedFileIds) {
         StripedFile file = Objects.requireNonNull(load.files.get(fileId));
         if (file.parts().size() < file.partCount() && !settledFileIds.contains(fileId)) {
-          remaining.retainAll(file.parts().values());
+          presentDisks.addAll(file.parts().values());
         }
       }
     }
+    List<Disk> remaining = candidates.stream().filter(presentDisks::contains).toList();
     return remaining.isEmpty() ? candidates : remaining;
   }
 
@@ -407,6 +409,14 @@ final class SectionStore {
     LoadFiles load = addFile(file);
     // A section is added once, so that a later attempt does not undo its deletion.
     Set<Integer> addedBuckets = recoveredBuckets.computeIfAbsent(fileId, _ -> new HashSet<>());
+    // A section from addSuspectSection lacks the parts that have appeared since.
+    for (Section section : List.copyOf(load.sections.values())) {
+      if (section.file().fileId() == fileId
+          && section.file().parts().size() < file.parts().size()
+          && load.corruptBuckets.remove(section.bucket())) {
+        load.sections.remove(section.bucket());
+      }
+    }
     for (Section section : contents.sections()) {
       Section other = load.sections.get(section.bucket());
       if (addedBuckets.add(section.bucket()) && (other == null || other.file().fileId() < fileId)) {

@@ -12,6 +12,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.Request;
 import dev.trivet.io.Sizing;
 import dev.trivet.storage.StorageMessages.ConfirmLoad;
@@ -141,6 +142,30 @@ class DiskFailureTest {
     Files.move(hiddenPart, part);
     cluster.restartNode("a");
     assertExactScan("a");
+  }
+
+  @Test
+  void loadsAvoidTheOnlyDiskWithoutAPartOfAnIncompleteFile() throws IOException {
+    List<Disk> disks = cluster.getNode("a").disks();
+    cluster.stopNode("a");
+    for (int index = 0; index < disks.size(); index++) {
+      Path loadsDirectory =
+          Files.createDirectories(disks.get(index).getRoot().resolve(StripedFile.DIRECTORY));
+      Files.write(loadsDirectory.resolve("9-%d-0of3.data".formatted(index)), new byte[100]);
+    }
+    cluster.startNode("a", 3);
+    loadRows(10_000);
+    assertThat(cluster.getNode("a").disks().getLast().list(StripedFile.DIRECTORY)).isEmpty();
+  }
+
+  @Test
+  void anIntactDirectoryEndsTheSearchForAnotherBucket() {
+    loadRows(200_000);
+    StripedFile file = new FileRecovery(cluster.getNode("a").disks()).findFiles().iterator().next();
+    IoAccount account = new IoAccount();
+    assertThat(new DirectoryRecovery(file, account).findSection(StorageCluster.BUCKET_COUNT))
+        .isEmpty();
+    assertThat(account.getDiskBytes()).isLessThan(file.readSize());
   }
 
   @Test

@@ -78,6 +78,20 @@ class ScrubberTest {
   }
 
   @Test
+  void sectionFromAnIncompleteFileCountsOnceItsDiskIsMounted() throws IOException {
+    Section original = store.listIntactSections().getFirst();
+    Path hiddenPart = Files.move(files.getLast(), files.getLast().resolveSibling("hidden"));
+    openStore();
+    StripedFile incomplete = store.listRetainedFiles(original.file().loadId()).getFirst();
+    store.addSuspectSection(
+        new Section(original.bucket(), original.index(), incomplete, original.chunkOffsets()));
+
+    Files.move(hiddenPart, files.getLast());
+    scrubber.retryFailedReads();
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
+  }
+
+  @Test
   void findsAFlippedByteThatNoScanReads() throws IOException {
     runPass();
     assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);

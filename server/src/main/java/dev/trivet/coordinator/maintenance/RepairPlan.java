@@ -195,6 +195,13 @@ final class RepairPlan {
         || (holders.isEmpty() && !inventory.hasDamagedCopy(load.loadId(), bucket))) {
       return;
     }
+    // A search of retained files is slow, and a holder that is down probably has the section
+    // intact.
+    if (holders.isEmpty()
+        && !keptIds.isEmpty()
+        && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty()) {
+      return;
+    }
     // A section without a holder has a request of its own, and may be beyond repair.
     if (!isRepair || holders.isEmpty()) {
       planCopies(bucket, holders, chosen);

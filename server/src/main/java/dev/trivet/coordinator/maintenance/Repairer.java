@@ -20,6 +20,7 @@ import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -237,7 +238,11 @@ final class Repairer {
 
   private void reconstructSections(MaintenanceRound round, CopyPlan copies) {
     long failedNanos = 0;
-    for (Map<String, CopySections> requests : copies.getReconstructions()) {
+    // Failures must not delay the next round for long, nor always precede the same sections.
+    List<Map<String, CopySections>> remaining = new ArrayList<>(copies.getReconstructions());
+    Collections.shuffle(remaining);
+    while (!remaining.isEmpty() && failedNanos < timing.failureTimeout().toNanos()) {
+      Map<String, CopySections> requests = remaining.removeLast();
       long startNanos = clock.getNanoTime();
       if (!copySections(round, requests)) {
         failedNanos += clock.getNanoTime() - startNanos;
