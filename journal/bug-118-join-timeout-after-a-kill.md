@@ -6,4 +6,8 @@
 forced mirrors, on a busy machine. A random worker was killed in each of 30 runs; 13 of the kills fell within the query. All answers were
 exact, and the slowest took 1.3 s.
 
+A tester (a model) later saw two statements take 25 to 29 s around a worker's kill under load. That was not reproduced either. Six clients ran
+about 8,400 joins, loads and row changes on three coordinators and five workers of 160 or 48 MB, through 34 kills. None failed, and the slowest
+took 6.1 s.
+
 Nothing was changed for it.

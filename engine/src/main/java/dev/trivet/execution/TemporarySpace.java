@@ -4,9 +4,13 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFile;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +24,10 @@ public final class TemporarySpace {
   private static final String DIRECTORY = "temporary";
   private static final long CATALOG_HEADROOM_BYTES = 1L << 30;
   private static final long FREE_SPACE_CHECK_BYTES = 4 << 20;
+  private static final Duration FREE_SPACE_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** A margin for the writes that are queued, or that follow the last check. */
+  private static final long MIN_FREE_BYTES = 64 << 20;
 
   final SpillBuffers buffers;
   private final List<Disk> disks;
@@ -28,6 +36,11 @@ public final class TemporarySpace {
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile LongSupplier catalogFreeBytes = () -> Long.MAX_VALUE;
+
+  // Guarded by this.
+  private final long[] diskFreeBytes;
+  private long uncheckedBytes;
+  private long nextCheckNanos = System.nanoTime();
 
   /** An open temporary file. */
   record File(Disk disk, DiskFile contents) {}
@@ -41,6 +54,7 @@ public final class TemporarySpace {
     this.disks = disks;
     this.limitBytes = limitBytes;
     writtenBytes = new long[disks.size()];
+    diskFreeBytes = new long[disks.size()];
     buffers = new SpillBuffers(disks, pool);
     disks.forEach(disk -> runCleanup(() -> disk.deleteDirectory(DIRECTORY)));
   }
@@ -60,19 +74,36 @@ public final class TemporarySpace {
 
   /**
    * Returns the disk for a run of {@code byteCount}, and adds the run to its {@code storeBytes}. It
-   * is the disk with the least of that store, and among those with the least of all stores.
+   * is the disk with the least of that store, and among those with the least of all stores. A
+   * nearly full disk is chosen only if no other has more free space.
    */
   synchronized int chooseDisk(long[] storeBytes, long byteCount) {
     int best = 0;
-    for (int disk = 1; disk < storeBytes.length; disk++) {
-      if (storeBytes[disk] < storeBytes[best]
-          || (storeBytes[disk] == storeBytes[best] && writtenBytes[disk] < writtenBytes[best])) {
-        best = disk;
-      }
+    if (disks.size() > 1) {
+      updateFreeBytes(byteCount);
+      best =
+          IntStream.range(0, disks.size())
+              .boxed()
+              .min(
+                  Comparator.<Integer>comparingLong(
+                          disk -> Math.max(0, byteCount + MIN_FREE_BYTES - diskFreeBytes[disk]))
+                      .thenComparingLong(disk -> storeBytes[disk])
+                      .thenComparingLong(disk -> writtenBytes[disk]))
+              .orElseThrow();
     }
     storeBytes[best] += byteCount;
     writtenBytes[best] += byteCount;
     return best;
+  }
+
+  private void updateFreeBytes(long runBytes) {
+    uncheckedBytes += runBytes;
+    long nowNanos = System.nanoTime();
+    if (uncheckedBytes >= FREE_SPACE_CHECK_BYTES || nowNanos - nextCheckNanos >= 0) {
+      Arrays.setAll(diskFreeBytes, disk -> disks.get(disk).getFreeBytes());
+      uncheckedBytes = 0;
+      nextCheckNanos = nowNanos + FREE_SPACE_CHECK_INTERVAL.toNanos();
+    }
   }
 
   /** Creates a file on disk {@code diskIndex} or, if that disk has failed, on another. */

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An asynchronous method queues a request for the disk's thread; issue the next request before
  * waiting, to keep the disk busy. The request owns its array until its future has completed
  * normally, and for good if the future is canceled. Reads and syncs follow the queued appends, and
- * fail if one of those has.
+ * fail if one of those has. If all appends were synchronous, reads do not fail, because the callers
+ * know which bytes are missing.
  */
 public final class DiskFile implements AutoCloseable {
   /** Positions and lengths in an uncached file are multiples of this. */
@@ -44,6 +45,7 @@ public final class DiskFile implements AutoCloseable {
   private final AtomicInteger userCount = new AtomicInteger(1);
 
   private volatile CompletableFuture<Void> appends = CompletableFuture.completedFuture(null);
+  private volatile boolean hasAsyncAppends;
   private volatile long size;
 
   /** Creates a file if {@code writeState} is given, and otherwise opens one for reading. */
@@ -75,11 +77,17 @@ public final class DiskFile implements AutoCloseable {
   }
 
   public void append(byte[] data, int offset, int length, IoAccount account) {
-    Futures.await(appendAsync(data, offset, length, account));
+    Futures.await(submitAppend(data, offset, length, account));
   }
 
   /** Appends at {@link #getSize}. */
   public synchronized CompletableFuture<Void> appendAsync(
+      byte[] data, int offset, int length, IoAccount account) {
+    hasAsyncAppends = true;
+    return submitAppend(data, offset, length, account);
+  }
+
+  private synchronized CompletableFuture<Void> submitAppend(
       byte[] data, int offset, int length, IoAccount account) {
     disk.checkWritable(name);
     DiskRequest request =
@@ -119,7 +127,7 @@ public final class DiskFile implements AutoCloseable {
     var _ =
         appends.whenComplete(
             (_, error) -> {
-              Futures.failIfPresent(request.completion, error);
+              Futures.failIfPresent(request.completion, hasAsyncAppends ? error : null);
               disk.getQueue().submit(request);
             });
     return request.completion;

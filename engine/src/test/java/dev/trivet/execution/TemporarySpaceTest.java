@@ -15,6 +15,29 @@ class TemporarySpaceTest {
   private static final long MEGABYTE = 1 << 20;
 
   @ParameterizedTest
+  @CsvSource({"0, 200, 0, 10", "200, 0, 10, 0", "100, 200, 5, 5", "1, 20, 0, 10"})
+  void runsAvoidANearlyFullDisk(
+      long firstFreeMegabytes,
+      long secondFreeMegabytes,
+      long firstExpectedMegabytes,
+      long secondExpectedMegabytes,
+      @TempDir Path directory) {
+    List<Disk> disks = List.of(new Disk(directory.resolve("0")), new Disk(directory.resolve("1")));
+    TemporarySpace space = new TemporarySpace(disks, new MemoryPool(1 << 30));
+    var _ = space.chooseDisk(new long[2], 1);
+    disks.getFirst().setMaxFreeBytes(firstFreeMegabytes * MEGABYTE);
+    disks.getLast().setMaxFreeBytes(secondFreeMegabytes * MEGABYTE);
+
+    long[] storeBytes = new long[2];
+    for (int index = 0; index < 2; index++) {
+      var _ = space.chooseDisk(storeBytes, 5 * MEGABYTE);
+    }
+
+    assertThat(storeBytes)
+        .containsExactly(firstExpectedMegabytes * MEGABYTE, secondExpectedMegabytes * MEGABYTE);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "1048576, 100, 45, 55",
     "1048576, 10000, 8970, 8980",

@@ -197,6 +197,24 @@ class DiskQueueTest {
   }
 
   @Test
+  void aFailedSynchronousAppendLeavesEarlierBytesReadable() {
+    clock.resumption = new CompletableFuture<>();
+    long initialSize = file.getSize();
+    CompletableFuture<Void> append =
+        CompletableFuture.runAsync(
+            () -> file.append(contents, 0, 10, account), Thread::startVirtualThread);
+    while (file.getSize() == initialSize) {
+      Clock.getSystemClock().sleep(Duration.ofMillis(1));
+    }
+    disk.setFault(DiskFault.FAILED);
+    clock.resumption.complete(null);
+    assertThat(append).failsWithin(Duration.ofMinutes(1));
+    disk.setFault(DiskFault.NONE);
+    assertThatThrownBy(file::sync).hasMessageContaining("could not write");
+    assertThat(file.read(0, 4, account)).isEqualTo(Arrays.copyOf(contents, 4));
+  }
+
+  @Test
   void calibrationFindsTheRateAndTheSeekTime() {
     disk.setRates(DiskRates.UNMEASURED);
     DiskRates rates = new DiskCalibrator(disk).calibrateDisk();
