@@ -18,7 +18,8 @@ other input was empty, or another join removed the row. So did `LEFT JOIN b ON a
 An outer join's key is still computed on rows that only a later join removes. PostgreSQL does the same when it keeps the written join order.
 
 The first version of this fix caused bugs 190, 192, 396 and 450. The guards that would copy over 100 operators are added only
-in a further run. A plan that they take beyond the limit of 5,000 operators keeps its error.
+in a further run. A plan that they take beyond the limit of 5,000 operators keeps its error. So does a row that only a
+subquery's filter above an aggregate or `DISTINCT` removes, since no error is carried through those. `OpenBugsTest` has both.
 
 **Cost.** Only the plan after an error changes. It runs a join once more for each operand of a key that can fail.
 

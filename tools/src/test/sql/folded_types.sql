@@ -29,6 +29,13 @@ TABLE folded_result;
 --> 1.25|1.25
 --> 2.56|2.555
 DROP TABLE folded_result;
+CREATE TABLE folded_result AS SELECT CASE WHEN true THEN d ELSE 1 END AS v FROM folded_source GROUP BY ROLLUP (1);
+INSERT INTO folded_result VALUES (2.555);
+TABLE folded_result;
+--> 1.25
+--> 2.56
+--> NULL
+DROP TABLE folded_result;
 -- A stable function is folded only beside a NULL.
 CREATE TABLE folded_result AS SELECT CASE WHEN now() > '2020-01-01' THEN d ELSE 1 END AS a,
   CASE WHEN to_number('1', '9') = 1 THEN d ELSE 1 END AS b,

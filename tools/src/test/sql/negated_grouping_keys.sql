@@ -20,4 +20,15 @@ SELECT k NOT IN (1, 2, j), count(*) FROM negated_keys GROUP BY k NOT IN (1, 2), 
 --> f|1
 --> f|1
 --> t|1
+SELECT k NOT BETWEEN SYMMETRIC 4 AND 2, count(*) FROM negated_keys GROUP BY k < 4, k > 2, k < 2 OR k > 4;
+--> NULL|1
+--> f|2
+--> t|1
+--> t|1
+SELECT (k, j) NOT IN ((1, 2), (3, 4)), count(*) FROM negated_keys GROUP BY k <> 1, j <> 2, (k, j) <> (3, 4);
+--> NULL|1
+--> f|1
+--> f|1
+--> t|1
+--> t|1
 DROP TABLE negated_keys;

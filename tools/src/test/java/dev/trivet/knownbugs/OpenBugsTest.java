@@ -37,6 +37,19 @@ class OpenBugsTest extends SqlClientTestBase {
   }
 
   @Test
+  void joinKeyRaisesNoErrorOnARowThatASubqueryAboveDistinctRemoves() throws SQLException {
+    client.execute(
+        "CREATE TABLE distinct_codes AS SELECT * FROM (VALUES (1, '1'), (2, 'x')) v (id, code)");
+    String query =
+        """
+        SELECT * FROM (SELECT DISTINCT a.id FROM distinct_codes a JOIN distinct_codes b ON a.code::int = b.id) s
+        WHERE id < (SELECT max(id) FROM distinct_codes)
+        """;
+
+    assertBugShows(114, "invalid input syntax", () -> client.execute(query));
+  }
+
+  @Test
   void sumOfRealsIsRoundedAtEachStepAsInPostgresql() {
     assertBugShows(
         87,

@@ -84,11 +84,13 @@ final class DeclaredTypes {
       case PlanNode.Values values -> visitRows(node, values.rows(), false);
       case PlanNode.Expand expand -> visitRows(node, expand.projections(), true);
       case PlanNode.Union union -> {
-        if (union.children().getFirst() instanceof PlanNode.Expand
-            && union.children().getLast() instanceof PlanNode.Values emptySets) {
-          visitRows(emptySets, emptySets.rows(), true);
-        }
-        visitRows(node, union.children().stream().map(PlanNode::outputs).toList(), false);
+        // The rows of empty grouping sets have only omitted keys.
+        boolean hasEmptySets =
+            union.children().getFirst() instanceof PlanNode.Expand
+                && union.children().getLast() instanceof PlanNode.Values;
+        List<PlanNode> branches =
+            union.children().subList(0, union.children().size() - (hasEmptySets ? 1 : 0));
+        visitRows(node, branches.stream().map(PlanNode::outputs).toList(), false);
       }
       case PlanNode.Join join when join.type() != JoinType.INNER -> {
         if (join.type().keepsUnmatchedRight()) {

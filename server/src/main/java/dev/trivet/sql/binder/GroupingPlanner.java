@@ -127,7 +127,8 @@ final class GroupingPlanner {
     }
     if (hasSingleSet
         && expression instanceof Expression.Call call
-        && call.function().equals("not")) {
+        && call.function().equals("not")
+        && writtenForms.isGenerated(call.arguments().getFirst())) {
       return Expressions.mapChildren(call, this::rewriteNegatedTest);
     }
     if (!(expression instanceof Column column)) {
@@ -150,22 +151,34 @@ final class GroupingPlanner {
    * With several sets, the binder has done the same.
    */
   private Expression rewriteNegatedTest(Expression test) {
-    if (!writtenForms.isGenerated(test)) {
-      return rewrite(test);
+    Column key = findKeyColumn(createOppositeTest(test));
+    if (key != null) {
+      return Conditions.negate(key);
     }
-    if (test instanceof Expression.And || test instanceof Expression.Or) {
-      return Expressions.mapChildren(test, this::rewriteNegatedTest);
-    }
+    return (test instanceof Expression.And || test instanceof Expression.Or)
+            && findKeyColumn(test) == null
+        ? Expressions.mapChildren(test, this::rewriteNegatedTest)
+        : rewrite(test);
+  }
+
+  private static Expression createOppositeTest(Expression test) {
+    List<Expression> operands = Expressions.getChildren(test);
     String operator =
         test instanceof Expression.Call call
             ? ComparisonBinder.NEGATED_OPERATORS.get(call.function())
             : null;
-    Column key =
-        findKeyColumn(
-            operator == null
-                ? Conditions.negate(test)
-                : new Expression.Call(operator, Expressions.getChildren(test), test.type()));
-    return key == null ? rewrite(test) : Conditions.negate(key);
+    return switch (test) {
+      case Expression.And _ -> new Expression.Or(createOppositeTests(operands));
+      case Expression.Or _ -> new Expression.And(createOppositeTests(operands));
+      default ->
+          operator == null
+              ? Conditions.negate(test)
+              : new Expression.Call(operator, operands, test.type());
+    };
+  }
+
+  private static List<Expression> createOppositeTests(List<Expression> tests) {
+    return tests.stream().map(GroupingPlanner::createOppositeTest).toList();
   }
 
   private Expression rewriteOperand(Expression parent, Expression operand) {

@@ -3,6 +3,7 @@ package dev.trivet.sql.planner;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.ErrorCalls;
 import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.expression.Functions;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -127,11 +128,54 @@ record JoinKeyGuards(PlanContext context) {
     };
   }
 
-  /** Returns a copy of {@code plan} that raises the error of {@code operand} on its first row. */
+  /**
+   * Returns a plan with the types of {@code plan} that raises the error of {@code operand} on its
+   * first row. Without the failed key, {@code plan} can be a cross product, so an input that no
+   * equality connects with {@code operand} only needs to have a row.
+   */
   private PlanNode createErrorBranch(PlanNode plan, Expression operand) {
-    PlanContext.Copy copy = context.copy(plan);
-    return ErrorDeferral.filterInOrder(
-        copy.plan(), List.of(Conditions.isNull(copy.rewrite(operand))));
+    List<PlanNode> components = JoinComponents.splitPlan(plan);
+    PlanNode rows =
+        components.stream().noneMatch(component -> readsOnly(operand, component))
+            ? plan
+            : components.stream()
+                .map(
+                    component ->
+                        readsOnly(operand, component) ? component : testExistence(component))
+                .reduce((left, right) -> Plans.join(JoinType.INNER, left, right, Constant.TRUE))
+                .orElseThrow();
+    // No row computes this value. It is volatile, so that no later filter of it removes the branch.
+    Expression opaque = new Expression.Cast(Functions.resolve("random", List.of()), DataType.TEXT);
+    List<Expression> values =
+        plan.outputs().stream()
+            .<Expression>map(
+                column ->
+                    rows.outputs().contains(column)
+                        ? column
+                        : new Expression.Cast(opaque, column.type()))
+            .toList();
+    PlanContext.Copy copy = context.copy(rows);
+    return new PlanNode.Project(
+        ErrorDeferral.filterInOrder(copy.plan(), List.of(Conditions.isNull(copy.rewrite(operand)))),
+        context.allocateLike(plan.outputs()),
+        values.stream().map(copy::rewrite).toList());
+  }
+
+  /** Returns a plan that has one row if {@code plan} has any. */
+  private PlanNode testExistence(PlanNode plan) {
+    PlanNode counted = countRows(plan);
+    return new PlanNode.Filter(counted, createPositiveTest(counted));
+  }
+
+  private PlanNode countRows(PlanNode plan) {
+    Column rowCount = context.allocate("row_count", DataType.BIGINT);
+    AggregateCall count = Plans.createAggregateCall(rowCount, "count", List.of());
+    return new PlanNode.Aggregate(plan, List.of(), List.of(count), false);
+  }
+
+  private static Expression createPositiveTest(PlanNode counted) {
+    return Conditions.compare(
+        ">", counted.outputs().getFirst(), Constant.ofLong(DataType.BIGINT, 0));
   }
 
   private GuardedInput guardInput(PlanNode.Join join, GuardedInput input, PlanNode other) {
@@ -141,12 +185,9 @@ record JoinKeyGuards(PlanContext context) {
     if (context.mayCopyForGuard(other)) {
       PlanNode candidates =
           rejectNullKeys(Plans.filter(other, findOwnTests(other, conjuncts)), conjuncts);
-      Column rowCount = context.allocate("row_count", DataType.BIGINT);
-      AggregateCall count = Plans.createAggregateCall(rowCount, "count", List.of());
-      PlanNode counted =
-          new PlanNode.Aggregate(context.copy(candidates).plan(), List.of(), List.of(count), false);
+      PlanNode counted = countRows(context.copy(candidates).plan());
       plan = Plans.join(JoinType.INNER, plan, counted, Constant.TRUE);
-      tests.addFirst(Conditions.compare(">", rowCount, Constant.ofLong(DataType.BIGINT, 0)));
+      tests.addFirst(createPositiveTest(counted));
     }
     Expression canMatch = Expressions.combineConjuncts(tests);
     conjuncts.replaceAll(
