@@ -60,6 +60,7 @@ public final class Disk {
   private final Set<RunningOperation> runningOperations = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastOperationId = new AtomicLong();
   private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
+  private volatile Runnable rootCheck = () -> {};
   private volatile DiskFault fault = DiskFault.NONE;
   private volatile long maxFreeBytes = Long.MAX_VALUE;
 
@@ -123,6 +124,7 @@ public final class Disk {
   }
 
   private DiskFile createFile(String name, boolean isUncached) {
+    rootCheck.run();
     checkSpace(name);
     createParentDirectory(name);
     delete(name);
@@ -157,6 +159,7 @@ public final class Disk {
 
   /** Deletes a file if it exists. Handles that are open can still read it. */
   public void delete(String name) {
+    rootCheck.run();
     runOperation("delete", name, () -> Files.deleteIfExists(resolve(name)));
     unsyncedWrites.onDelete(resolve(name));
   }
@@ -216,6 +219,7 @@ public final class Disk {
 
   /** Renames a file atomically, in place of any file named {@code newName}. */
   public void rename(String name, String newName) {
+    rootCheck.run();
     createParentDirectory(newName);
     boolean replaced = exists(newName);
     runOperation(
@@ -227,6 +231,7 @@ public final class Disk {
 
   /** Returns the sorted names, without {@code directory}, of its entries; none if it is absent. */
   public List<String> list(String directory) {
+    rootCheck.run();
     if (!exists(directory)) {
       return List.of();
     }
@@ -279,6 +284,11 @@ public final class Disk {
     }
     rename(temporaryName, name);
     syncDirectory(getParentName(name));
+  }
+
+  /** Sets a check that precedes each listing, and each creation, rename and deletion of a file. */
+  public void setRootCheck(Runnable check) {
+    rootCheck = check;
   }
 
   /** Replaces the injected fault. */

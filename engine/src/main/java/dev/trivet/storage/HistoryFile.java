@@ -4,10 +4,10 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.DirectoryIdentity;
 import dev.trivet.io.Disk;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class HistoryFile {
   public static final String FILE_NAME = "history";
 
-  private final Map<Disk, DirectoryIdentity> identities = new HashMap<>();
+  private final Map<Disk, DirectoryIdentity> identities = new ConcurrentHashMap<>();
   private final AtomicReference<CatalogHistory> history;
   private CatalogHistory writtenHistory = CatalogHistory.EMPTY;
   private volatile boolean isClusterConfirmed;
@@ -87,16 +87,34 @@ public final class HistoryFile {
         .orElse(CatalogHistory.EMPTY);
   }
 
-  /** Omits another cluster's disk that has been mounted over a data directory since the start. */
+  /** Makes each disk fail while another cluster's is mounted over its directory. */
+  void guardDisks() {
+    identities.keySet().forEach(disk -> disk.setRootCheck(() -> checkOwnDisk(disk)));
+  }
+
+  private void checkOwnDisk(Disk disk) {
+    if (!isOwnDisk(disk)) {
+      throw new TrivetException(
+          SqlState.IO_ERROR,
+          "a disk of another cluster has been mounted at %s; restart the node"
+              .formatted(disk.getRoot()));
+    }
+  }
+
   private List<Disk> listOwnDisks() {
-    List<Long> ownIds = List.of(CatalogHistory.NO_ID, getHistory().clusterId());
-    return identities.entrySet().stream()
-        .filter(
-            disk ->
-                !disk.getValue().hasChanged()
-                    || ownIds.contains(readCopy(disk.getKey()).clusterId()))
-        .map(Map.Entry::getKey)
-        .toList();
+    return identities.keySet().stream().filter(this::isOwnDisk).toList();
+  }
+
+  private boolean isOwnDisk(Disk disk) {
+    if (Objects.requireNonNull(identities.get(disk)).hasChanged()) {
+      DirectoryIdentity identity = new DirectoryIdentity(disk);
+      long clusterId = readCopy(disk).clusterId();
+      if (clusterId != CatalogHistory.NO_ID && clusterId != getHistory().clusterId()) {
+        return false;
+      }
+      identities.put(disk, identity);
+    }
+    return true;
   }
 
   /** Concurrent updates share one write. Returns whether any copy is current. */

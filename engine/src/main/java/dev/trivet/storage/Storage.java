@@ -74,6 +74,7 @@ public final class Storage implements AutoCloseable {
     IoAccount loadAccount = BackgroundAccounts.createForLoads();
     IoAccount maintenanceAccount = BackgroundAccounts.createForMaintenance();
     historyFile = new HistoryFile(disks);
+    historyFile.guardDisks();
     removalFile = new RemovalVersionFile(disks);
     store = new SectionStore(diskSet, memory);
     legacyLoads = new LegacyLoads(store, disks);

@@ -30,6 +30,18 @@ class ReplacedDirectoryTest extends LoadFixture {
   }
 
   @Test
+  void workerNeitherListsNorChangesTheOtherClustersFiles() throws IOException {
+    startCluster(1, 1);
+    Path file = Files.createFile(replaceRunningDirectory("worker-0").getRoot().resolve("kept"));
+    Disk disk = cluster.getNode("worker-0").getDisks().getFirst();
+
+    assertFails(SqlState.IO_ERROR, "another cluster", () -> disk.list("loads"));
+    assertFails(SqlState.IO_ERROR, "another cluster", () -> disk.create("added").close());
+    assertFails(SqlState.IO_ERROR, "another cluster", () -> disk.delete("kept"));
+    assertThat(file).exists();
+  }
+
+  @Test
   void coordinatorClosesItsCatalog() throws IOException {
     startCluster(1, 1);
     Disk other = replaceRunningDirectory(COORDINATOR);
