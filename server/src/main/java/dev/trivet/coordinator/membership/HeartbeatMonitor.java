@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.membership;
 
+import java.util.function.LongSupplier;
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
 import dev.trivet.io.CongestionTimeout;
 import dev.trivet.io.Futures;
@@ -54,6 +55,8 @@ final class HeartbeatMonitor implements Membership {
   private final Duration failureTimeout;
   private final AtomicLong declaredFailureCount = new AtomicLong();
   private OptionalLong clusterId = OptionalLong.empty();
+  private final LongSupplier getNanoTime;
+  private long lastActiveNanos;
   private long tick;
   private int workerCount;
   private int admittedCount;
@@ -67,7 +70,9 @@ final class HeartbeatMonitor implements Membership {
    * Creates a monitor that calls {@code onChange}, which must not block, on each new connection.
    */
   HeartbeatMonitor(
-      Transport transport, NodeConfig.Timing timing, int workerCount, Runnable onChange) {
+      Transport transport, NodeConfig.Timing timing, int workerCount, Runnable onChange, LongSupplier getNanoTime) {
+    this.getNanoTime = getNanoTime;
+    lastActiveNanos = getNanoTime.getAsLong();
     this.workerCount = workerCount;
     this.transport = transport;
     this.onChange = onChange;
@@ -175,6 +180,7 @@ final class HeartbeatMonitor implements Membership {
   /** Advances the time by one heartbeat interval. */
   void advanceTick() {
     synchronized (this) {
+      detectOwnPause();
       tick++;
       silenceTimeout.advanceTick();
       updateStability();
@@ -237,6 +243,15 @@ final class HeartbeatMonitor implements Membership {
           "worker {} is up: {} of {} workers", entry.getNodeId(), admittedCount + 1, workerCount);
     }
     updateStability();
+  }
+
+  /** Other coordinators may have declared any worker failed while this one was paused. */
+  private void detectOwnPause() {
+    long nowNanos = getNanoTime.getAsLong();
+    if (nowNanos - lastActiveNanos > failureTimeout.toNanos()) {
+      workers.values().forEach(WorkerEntry::recordAbsence);
+    }
+    lastActiveNanos = nowNanos;
   }
 
   private boolean isViewUnstable() {
@@ -348,6 +363,7 @@ final class HeartbeatMonitor implements Membership {
   }
 
   private WorkerStatus createStatus(WorkerEntry entry, Map<String, Double> laneShares) {
+    detectOwnPause();
     WorkerDescription worker = entry.description;
     NodeRates rates = entry.rates == null ? new NodeRates(List.of(), 0, 0) : entry.rates;
     Double laneShare = laneShares.get(worker.address().host());

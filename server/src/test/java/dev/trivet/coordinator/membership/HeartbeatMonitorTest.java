@@ -25,8 +25,9 @@ class HeartbeatMonitorTest {
   @AutoClose
   private final Transport transport = new Transport(TransportConfig.forLoopback("c", "secret"));
 
+  private long nowNanos;
   private final HeartbeatMonitor monitor =
-      new HeartbeatMonitor(transport, NodeConfig.Timing.DEFAULT, 1, () -> {});
+      new HeartbeatMonitor(transport, NodeConfig.Timing.DEFAULT, 1, () -> {}, () -> nowNanos);
   private final List<WorkerStatus> failures = new ArrayList<>();
   private long sequence;
 
@@ -128,6 +129,14 @@ class HeartbeatMonitorTest {
 
     sendHeartbeat(WORKER, newReply);
     assertThat(getState()).isEqualTo(NodeState.READY);
+  }
+
+  @Test
+  void noWorkerIsReadyOrFailedAfterTheCoordinatorsOwnPause() {
+    assertThat(getState()).isEqualTo(NodeState.READY);
+    nowNanos += 2 * NodeConfig.Timing.DEFAULT.failureTimeout().toNanos();
+    assertThat(getState()).isEqualTo(NodeState.CATCHING_UP);
+    assertThat(failures).isEmpty();
   }
 
   private int countExcludedTicks() {
