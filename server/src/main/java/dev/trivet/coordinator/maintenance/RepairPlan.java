@@ -233,6 +233,7 @@ final class RepairPlan {
     List<String> sources = holders.stream().sorted(Comparator.comparing(chosen::contains)).toList();
     if (!targets.isEmpty()
         && holders.size() >= placement.getReplicaCount()
+        && !(separation.isOnOneHost(currentReplicas.get(bucket)) && !separation.isOnOneHost(chosen))
         && !throttle.tryReserve(
             Stream.concat(Stream.of(sources.getFirst()), targets.stream()).toList(),
             load.getSectionBytes())) {

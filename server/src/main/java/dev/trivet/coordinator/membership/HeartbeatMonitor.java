@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.membership;
 
-import java.util.function.LongSupplier;
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
 import dev.trivet.io.CongestionTimeout;
 import dev.trivet.io.Futures;
@@ -25,6 +24,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -70,7 +70,11 @@ final class HeartbeatMonitor implements Membership {
    * Creates a monitor that calls {@code onChange}, which must not block, on each new connection.
    */
   HeartbeatMonitor(
-      Transport transport, NodeConfig.Timing timing, int workerCount, Runnable onChange, LongSupplier getNanoTime) {
+      Transport transport,
+      NodeConfig.Timing timing,
+      int workerCount,
+      Runnable onChange,
+      LongSupplier getNanoTime) {
     this.getNanoTime = getNanoTime;
     lastActiveNanos = getNanoTime.getAsLong();
     this.workerCount = workerCount;

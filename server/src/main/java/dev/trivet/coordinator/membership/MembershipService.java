@@ -57,7 +57,8 @@ public final class MembershipService implements AutoCloseable {
     this.workerCount = workerCount;
     ticks = new PeriodicTask("failure-detector", timing.heartbeatInterval(), this::advanceTick);
     admissions = new PeriodicTask("admission", timing.heartbeatInterval(), this::admitWorkers);
-    monitor = new HeartbeatMonitor(transport, timing, workerCount, admissions::trigger, System::nanoTime);
+    monitor =
+        new HeartbeatMonitor(transport, timing, workerCount, admissions::trigger, System::nanoTime);
     transport.addDisconnectListener(
         (nodeId, error) -> {
           if (!closed) {

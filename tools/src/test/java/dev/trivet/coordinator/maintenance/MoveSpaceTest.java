@@ -215,6 +215,21 @@ class MoveSpaceTest {
     assertThat(plan.getLaggingNodeIds()).contains("w2");
   }
 
+  @Test
+  void secondHostGetsItsCopiesWithoutTheThrottle() {
+    storeLoadsOnOneHost(1, 0.1);
+    CatalogSnapshot snapshot = createSnapshot();
+    ClusterInventory inventory = createInventory();
+    MoveThrottle throttle = new MoveThrottle(Clock.getSystemClock(), Duration.ZERO);
+    assertThat(throttle.tryReserve(placement.getNodeIds(), Integer.MAX_VALUE)).isTrue();
+    RepairPlan plan =
+        RepairPlan.planLoads(
+                snapshot, inventory, Set.of(), throttle, new MoveSpace(snapshot, inventory))
+            .get(1L);
+    assertThat(ReplicaMaps.listReplicas(plan.getRepairedMap((_, _) -> true)))
+        .isEqualTo(placement.replicas());
+  }
+
   private static LongStream streamSectionBytes(long loadId, BucketSet buckets) {
     return buckets.stream()
         .mapToLong(
