@@ -39,7 +39,7 @@ catalog's HyperLogLog sketch of a column has seen every value, so a value that c
 |---|---|
 | Foreign files with equal ids, buckets, row counts and sizes, whose values change no sketch, are admitted if no true replica runs | The catalog has no checksum of a load. Two loads that pair the same values otherwise, outside its sample, give the same catalog. Waiting for the replica would make one dead worker stop the cluster. |
 | A late retry of a label with several tables gives 42710 | Its snapshot has only the label's first table, and the last 1,000 loads, which are consulted. A stored load that began before the label's commit may be another session's, and the rewrite of format 1 removes its id. Accepting the table would silently skip new rows. The message advised another label, which would load the rows twice; it now says that a retry's first attempt is stored. |
-| A view keeps the meaning that a replacement in 7026cb3 gave it, if an added column captured a name or changed a `NATURAL JOIN` | Only the current text of each view is stored, so the catalog equals one in which the view was created after the replacement. Columns that a grown `*` had shifted are restored from the view's stored names, unless it renames them. `LegacyViewTest` has both cases. |
+| A view keeps the meaning that a replacement in 7026cb3 gave it, if an added column captured a name, changed a `NATURAL JOIN`, or shifted other columns of a `*` | Only the current text of each view is stored, so the catalog equals one in which the view was created after the replacement. Items after a grown `*` get their positions back. `LegacyViewTest` has both cases. |
 
 **Test.** `CoordinatorRollbackTest`, `LegacyLoadComparisonTest`, and
 `ForeignDirectoryTest.workerOfAnotherClusterOfAnEarlierReleaseKeepsItsFiles` and

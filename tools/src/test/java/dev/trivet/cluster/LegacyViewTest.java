@@ -9,13 +9,26 @@ import dev.trivet.knownbugs.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Catalog format 2 replaced a view without recording its former columns in those that read it. */
 class LegacyViewTest extends LoadFixture {
+  @BeforeEach
+  void startSmallCluster() {
+    startCluster(1, 1);
+  }
+
+  /** The reader's stored names are a and c, which a column list may have assigned. */
   @Test
-  void columnAfterAStarKeepsItsValues() throws SQLException {
-    assertThat(readAfterReplacement("SELECT *, 3 AS c FROM base")).containsExactly("3");
+  void storedColumnKeepsItsValues() throws SQLException {
+    for (String sql :
+        List.of(
+            "SELECT *, 3 AS c FROM base",
+            "SELECT *, 3 FROM base",
+            "SELECT * FROM (SELECT a, 3 AS x, b AS c FROM base) grown")) {
+      assertThat(readAfterReplacement(sql)).as(sql).containsExactly("3");
+    }
   }
 
   @Test
@@ -27,7 +40,6 @@ class LegacyViewTest extends LoadFixture {
   }
 
   private List<String> readAfterReplacement(String readerSql) throws SQLException {
-    startCluster(1, 1);
     List<View> definitions =
         List.of(
             new View("base", "SELECT 1 AS a", List.of("a"), List.of()),
@@ -39,7 +51,8 @@ class LegacyViewTest extends LoadFixture {
         .commitChanges(
             definitions.stream().map(view -> new Change.CreateView(view, true)).toList());
     try (Connection connection = cluster.connect()) {
-      return Jdbc.queryStrings(connection, "SELECT c FROM reader");
+      return Jdbc.queryStrings(
+          connection, "SELECT second_column FROM reader r (first_column, second_column)");
     }
   }
 }

@@ -145,8 +145,7 @@ final class RelationBinder {
   /** The statement depends on the view, and not directly on what the view reads. */
   Relation bindView(View view) {
     Set<String> directNames = Set.copyOf(context.getRelationNames());
-    Relation relation =
-        LegacyViewColumns.restoreOrder(view, context.bindInView(view, () -> bindViewText(view)));
+    Relation relation = context.bindInView(view, () -> bindViewText(view));
     context.getRelationNames().retainAll(directNames);
     List<String> names = new ArrayList<>(view.columnNames());
     relation.names().stream().skip(names.size()).forEach(names::add);
@@ -174,7 +173,8 @@ final class RelationBinder {
             view.sql(),
             bytes ->
                 context.getSession().reserveWorkingBytes(bytes - reservedBytes.getAndSet(bytes)));
-    return new QueryBinder(context).bindSource(query, Scope.EMPTY);
+    return LegacyViewColumns.restoreOrder(
+        view, query, new QueryBinder(context).bindSource(query, Scope.EMPTY));
   }
 
   private Relation bindVirtualTable(VirtualTable table) {
