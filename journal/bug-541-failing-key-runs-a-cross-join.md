@@ -13,4 +13,4 @@ a row. A time limit for the retry was rejected, because the same statement would
 **Cost.** A condition that needs pairs of two parts, such as an inequality, no longer prevents the error. An operand that itself reads two
 parts still gets their product.
 
-**Test.** `FailingJoinKeyTest`. The script passes: its queries fail after 3.2 s and 0.5 s.
+**Test.** `FailingJoinKeyTest`, which times out without the fix. The script passes: its queries fail after 3.2 s and 0.5 s.

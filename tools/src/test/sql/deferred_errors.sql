@@ -159,3 +159,7 @@ SELECT fraction, percentile_cont(fraction) WITHIN GROUP (ORDER BY 10 / quantity)
 --> NULL|NULL
 SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY id) FILTER (WHERE note <> '') FROM stock WHERE 10 / quantity > 1 AND quantity <> 0;
 --> 2.5
+-- A malformed template fails only where its value is needed.
+SELECT lead(1, 0, to_number(n::text, 'FM9G999D9EEEE')) OVER (ORDER BY n) FROM generate_series(1, 2) n;
+--> 1
+--> 1

@@ -16,8 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Evaluates {@link ErrorCalls#catchError}: row by row, but only in a batch that fails. */
 final class CatchErrorEvaluator implements CompiledExpression {
-  private static final String DATA_EXCEPTION_CLASS = "22";
-
   private final int[] columnIndexes;
   private final CompiledExpression value;
   private final BatchGatherer gatherer;
@@ -56,7 +54,7 @@ final class CatchErrorEvaluator implements CompiledExpression {
       value.evaluate(rows);
       return null;
     } catch (TrivetException error) {
-      if (!error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)) {
+      if (!error.getSqlState().getCode().matches(ErrorCalls.DATA_ERROR_CODES)) {
         throw error;
       }
       return ErrorCalls.encodeError(error).getBytes(UTF_8);

@@ -12,6 +12,9 @@ import java.util.List;
  * result needs the row. SQL cannot name them.
  */
 public final class ErrorCalls {
+  /** Matches the SQLSTATEs of data exceptions, and that of a malformed formatting template. */
+  public static final String DATA_ERROR_CODES = "22...|42601";
+
   static final String CATCH_FUNCTION = "catch_error";
   static final String RAISE_FUNCTION = "raise_error";
 

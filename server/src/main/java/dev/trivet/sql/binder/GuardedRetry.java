@@ -2,6 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.ErrorCalls;
 import dev.trivet.sql.planner.LazySharedInputs;
 import dev.trivet.sql.planner.OperandGuards;
 import java.util.List;
@@ -10,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a statement again after a value has raised an error that the result may not need. */
 public final class GuardedRetry {
-  /** The SQLSTATE classes of cardinality violations and data exceptions. */
-  private static final String VALUE_ERROR_CODES = "2[12]...";
+  /** The SQLSTATEs of cardinality violations and of the errors that an expression raises. */
+  private static final String VALUE_ERROR_CODES = "21...|" + ErrorCalls.DATA_ERROR_CODES;
 
   /** The SQLSTATE classes of insufficient resources and exceeded limits. */
   private static final String LIMIT_ERROR_CODES = "5[34]...";
