@@ -105,6 +105,8 @@ public final class Transport implements AutoCloseable {
    * Returns whether the {@linkplain #setDialerCheck check} of another node refuses this process.
    */
   public boolean isRefused() {
+    // A refusal can arrive after the same node has connected by its own dial.
+    network.getRefusingIds().removeIf(nodeId -> getPeerIncarnation(nodeId) != 0);
     return !network.getRefusingIds().isEmpty();
   }
 

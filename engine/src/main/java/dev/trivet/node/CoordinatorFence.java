@@ -119,7 +119,11 @@ final class CoordinatorFence implements AutoCloseable {
     ProcessId process = new ProcessId(nodeId, incarnation);
     if (replaced.contains(process) && reported.add(process)) {
       LOG.error(
-          "a replaced process of coordinator {} still runs; it is refused, so stop it", nodeId);
+          "two processes run with node_id {}; stop the one that is not at its configured address",
+          nodeId);
+      // The connected one may be an accidental duplicate that dialed first after this node's start.
+      transport.disconnect(nodeId, "another process has its node_id");
+      var _ = transport.call(nodeId, new NodeMessages.Ping());
     }
     return !replaced.contains(process);
   }
@@ -163,6 +167,7 @@ final class CoordinatorFence implements AutoCloseable {
   private void recordConnected(ProcessId connected) {
     // A replaced process is connected only if this node has found it at the configured address.
     replaced.remove(connected);
+    reported.remove(connected);
     expiryTicks.put(connected, tick + timeoutTicks);
     expiryTicks.forEach(
         (process, expiryTick) -> {

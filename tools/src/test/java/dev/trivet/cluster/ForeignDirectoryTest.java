@@ -234,11 +234,20 @@ class ForeignDirectoryTest extends LoadFixture {
     assertThat(files).isNotEmpty().allMatch(Files::exists);
   }
 
-  @Test
-  void missedRemovalAndALostDiskAreNoSignOfARestore() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void missedRemovalAndALostDiskAreNoSignOfARestore(boolean missesStart) throws Exception {
     startClusterWithTable(InProcessOptions.ofWorkers(4));
     commitLoad(0);
     List.of("worker-2", "worker-3").forEach(cluster::killNode);
+    if (missesStart) {
+      Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+      InProcessCluster.waitUntil(
+          "both have substitutes",
+          () -> catalog.getLocalState().placement().replacedNodeIds().size() == 2);
+      cluster.killNode(COORDINATOR);
+      restartNode(COORDINATOR);
+    }
     executeSql("TRUNCATE t");
     cluster.killNode("worker-0");
     eraseDisks("worker-0");

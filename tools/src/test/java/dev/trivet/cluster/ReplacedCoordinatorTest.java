@@ -59,6 +59,34 @@ class ReplacedCoordinatorTest extends LoadFixture {
   }
 
   @Test
+  void originalIsAdmittedAgainAfterADuplicateHasDisplacedIt() {
+    startCluster(3, 1);
+    Transport original = cluster.getNode(COORDINATOR).getTransport();
+    ProcessId originalId = new ProcessId(COORDINATOR, original.getIncarnation());
+    Transport peer = cluster.getNode("coordinator-1").getTransport();
+    InProcessCluster.waitUntil(
+        "the original is recorded",
+        () -> readProcesses(peer.getNodeId()).current.contains(originalId));
+    original.setAddress(peer.getNodeId(), cluster.getNode("worker-0").getTransport().getAddress());
+    try (Transport duplicate = openDialer(peer.getNodeId(), originalId.incarnation + 1)) {
+      InProcessCluster.waitUntil(
+          "the duplicate has replaced it",
+          () -> {
+            var _ = duplicate.call(peer.getNodeId(), new Ping());
+            return readProcesses(peer.getNodeId()).replaced.contains(originalId);
+          });
+
+      original.setAddress(peer.getNodeId(), peer.getAddress());
+
+      InProcessCluster.waitUntil(
+          "the original is connected",
+          () ->
+              peer.getPeerIncarnation(COORDINATOR) == originalId.incarnation
+                  && !original.isRefused());
+    }
+  }
+
+  @Test
   void refusedPairServesNothingAlthoughItIsAQuorum() {
     startCluster(3, 1);
     Transport survivor = cluster.getNode("coordinator-2").getTransport();
@@ -108,11 +136,16 @@ class ReplacedCoordinatorTest extends LoadFixture {
         .orElse(new Processes(Set.of(), Set.of()));
   }
 
-  private boolean isDialerRefused(String nodeId, long incarnation) {
+  private Transport openDialer(String nodeId, long incarnation) {
     Credential secret = Credential.ofClusterSecret(Node.readSecret(directory.resolve("secret")));
-    try (Transport dialer =
-        new Transport(new TransportConfig(COORDINATOR, incarnation, null, secret, 1))) {
-      dialer.setAddress(nodeId, cluster.getNode(nodeId).getTransport().getAddress());
+    Transport dialer =
+        new Transport(new TransportConfig(COORDINATOR, incarnation, null, secret, 1));
+    dialer.setAddress(nodeId, cluster.getNode(nodeId).getTransport().getAddress());
+    return dialer;
+  }
+
+  private boolean isDialerRefused(String nodeId, long incarnation) {
+    try (Transport dialer = openDialer(nodeId, incarnation)) {
       // A failed dial of the stopped coordinator can end the session that this dialer has joined.
       InProcessCluster.waitUntil(
           nodeId + " has answered or refused",

@@ -30,6 +30,11 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
         selectWorkers(reply -> !reply.history().lastVersions().keySet().containsAll(startOffsets));
     int absentCount = listAbsentMembers().size();
     Set<String> nodeIds = new TreeSet<>(selectRestored(outdatedIds, absentCount, true));
+    if (!hasLostConfirmation()
+        && Collections.disjoint(earlier.lastRemoval().nodeIds(), listAbsentMembers())) {
+      // They took no part in the last removal, and no member that did has been restored.
+      listUsedWorkersBeforeRemoval().forEach(nodeIds::remove);
+    }
     if (absentCount == 0 && hasLostConfirmation()) {
       nodeIds.addAll(selectRestored(listWorkersBeforeRemoval(), 0, false));
     }
@@ -63,10 +68,12 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
 
   /** Returns whether a worker that confirmed the last removal runs on an older, used disk. */
   private boolean hasLostConfirmation() {
+    return !Collections.disjoint(earlier.lastRemoval().nodeIds(), listUsedWorkersBeforeRemoval());
+  }
+
+  private List<String> listUsedWorkersBeforeRemoval() {
     long version = earlier.lastRemoval().version();
-    return !Collections.disjoint(
-        earlier.lastRemoval().nodeIds(),
-        selectWorkers(reply -> reply.removalVersion() > 0 && reply.removalVersion() < version));
+    return selectWorkers(reply -> reply.removalVersion() > 0 && reply.removalVersion() < version);
   }
 
   private boolean mayHaveLostConfirmation() {

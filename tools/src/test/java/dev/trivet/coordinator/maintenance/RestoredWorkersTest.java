@@ -6,6 +6,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.User;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.Inventory;
@@ -29,6 +30,29 @@ class RestoredWorkersTest {
         compareWorkers(Map.of(1L, BucketSet.of(IntStream.of(0))), List.of("c"));
 
     assertThat(restored.findSuspectedWorkers()).containsExactly("b");
+  }
+
+  /** Here "b" was down during a start and the removal, which only "a" and "c" confirmed. */
+  @Test
+  void workerThatMissedAStartIsNotForeignWhileAnotherIsDown() {
+    RestoredWorkers base = compareWorkers(Map.of(1L, BucketSet.of(IntStream.of(0))), List.of());
+    long idOffset = CatalogHistory.MIN_ID_OFFSET;
+    CatalogState state =
+        base.state()
+            .applyEntry(CatalogHistory.toStartOffset(idOffset), List.of())
+            .applyEntry(CatalogHistory.toConfirmationOffset(idOffset), List.of())
+            .applyEntry(idOffset, List.of(new Change.ConfirmRemoval(10, List.of("a", "c"))));
+    CatalogHistory history = state.history();
+    ClusterInventory inventory =
+        new ClusterInventory(
+            base.inventory().loadsByNode(),
+            Map.of("a", new Inventory(List.of(), List.of(), history, 0, 10), "b", createReply(5)),
+            Map.of(),
+            Map.of());
+    RestoredWorkers restored = new RestoredWorkers(state, inventory, state);
+
+    ExpectedFailure.assertBugShows(
+        562, "Expecting empty", () -> assertThat(restored.findForeignWorkers()).isEmpty());
   }
 
   private static RestoredWorkers compareWorkers(
