@@ -9,4 +9,7 @@
 **Fix.** The retirement marks the history. Until a later start is confirmed, one newer or missing member is enough for a
 refusal.
 
+**Cost.** If coordinators that had not restarted set the mark, it stays until their next restart together, which then
+waits for every worker once.
+
 **Test.** `CoordinatorRollbackTest.missingWorkersAreAwaitedUntilTheyAreRetired`. The tester's script passes.
