@@ -17,7 +17,7 @@ value to match:
 Rounding at each step would give a value that changes with the number of lanes, and is off by a percent where one rounding gives 200000.
 `OpenBugsTest` shows the difference.
 
-**Runs.** Fresh seeds gave bugs 322 to 324 and cases of 115. The [latest run](../docs/differential-testing.md#the-latest-run) precedes the
-fixes of bugs 324, 394 and 395.
+**Runs.** Fresh seeds gave bugs 322 to 324, 452, 453 and cases of 115. The [latest run](../docs/differential-testing.md#the-latest-run) precedes the
+fixes of bugs 453 and 570.
 
 **Not done.** A run on nodes whose C libraries round differently.

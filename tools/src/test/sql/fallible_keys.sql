@@ -12,6 +12,10 @@ SELECT a.id FROM coded_items a JOIN coded_items b ON a.code::int = b.id JOIN cod
 -- A later filter that the row passes does not hide its error.
 SELECT id FROM (SELECT a.id FROM coded_items a JOIN coded_items b ON a.code::int = b.id GROUP BY a.id) s WHERE id > 0;
 --> ERROR 22P02: invalid input syntax for type integer: "x"
+-- An inequality with a further input removes the row.
+SELECT a.id, CASE WHEN a.id < 0 THEN (SELECT max(code::int) FROM coded_items) END
+FROM coded_items a JOIN coded_items b ON a.code::int = b.id WHERE a.id < (SELECT max(id) FROM coded_items);
+--> 1|NULL
 -- Each subquery of an OR guards the later ones.
 SELECT count(*) FROM coded_items a WHERE
   a.id IN (SELECT id FROM coded_items WHERE id = 8) OR

@@ -148,6 +148,9 @@ final class DateTimeFunctions {
           .computeDouble(
               row -> {
                 DateField field = row.getParsed(0, parser);
+                if (field == DateField.EPOCH && type.equals(INTERVAL)) {
+                  return computeEpochSeconds(row.getInterval(1));
+                }
                 long unscaled =
                     type.kind() == Kind.DATE && field.isTimeOfDay() ? 0 : extractField(row, field);
                 return (double) unscaled / (double) NumericMath.getPowerOfTen(field.getScale(type));
@@ -166,6 +169,15 @@ final class DateTimeFunctions {
     registry
         .define("date_trunc", INTERVAL, TEXT, INTERVAL)
         .computeObject(row -> getField(row).truncate(row.getInterval(1)));
+  }
+
+  /** PostgreSQL's date_part rounds after each of these additions, unlike its extract. */
+  private static double computeEpochSeconds(Interval value) {
+    int yearCount = value.months() / 12;
+    return value.microseconds() / 1e6
+        + 365.25 * 86_400 * yearCount
+        + 30.0 * 86_400 * (value.months() % 12)
+        + 86_400.0 * value.days();
   }
 
   private static void registerConstructors(FunctionRegistry registry) {

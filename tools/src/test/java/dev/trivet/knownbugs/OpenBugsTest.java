@@ -50,6 +50,20 @@ class OpenBugsTest extends SqlClientTestBase {
   }
 
   @Test
+  void joinKeyRaisesNoErrorOnARowThatAPlainScalarSubqueryRemoves() throws SQLException {
+    client.execute(
+        "CREATE TABLE scalar_codes AS SELECT * FROM (VALUES (1, '1'), (2, 'x')) v (id, code)");
+    String query =
+        """
+        SELECT CASE WHEN a.id < 0 THEN (SELECT max(code::int) FROM scalar_codes) END
+        FROM scalar_codes a JOIN scalar_codes b ON a.code::int = b.id
+        WHERE a.id < (SELECT id FROM scalar_codes WHERE code = 'x')
+        """;
+
+    assertBugShows(114, "invalid input syntax", () -> client.execute(query));
+  }
+
+  @Test
   void sumOfRealsIsRoundedAtEachStepAsInPostgresql() {
     assertBugShows(
         87,

@@ -3,11 +3,13 @@ package dev.trivet.sql.planner;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -16,8 +18,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Splits a tree of joins into the parts that equalities connect. It omits each operator that needs
- * the cross product of two parts, so the product of all parts has at least the tree's rows.
+ * Splits a tree of joins into the parts that only its missing keys would connect. It omits each
+ * operator that needs the cross product of two parts, so the product of all parts has at least the
+ * tree's rows.
  */
 final class JoinComponents {
   private final List<PlanNode> components = new ArrayList<>();
@@ -25,20 +28,58 @@ final class JoinComponents {
   /** Each tries to add one operator to the components, and returns whether it has. */
   private final List<BooleanSupplier> pendingSteps = new ArrayList<>();
 
-  private JoinComponents() {}
+  private final Set<Column> keyColumns;
+  private boolean allowsProducts;
 
-  /** {@code plan} must be repeatable. */
-  static List<PlanNode> splitPlan(PlanNode plan) {
-    JoinComponents split = new JoinComponents();
+  private JoinComponents(Set<Column> keyColumns) {
+    this.keyColumns = keyColumns;
+  }
+
+  /** {@code plan} must be repeatable, and may lack any of {@code keys}. */
+  static List<PlanNode> splitPlan(PlanNode plan, List<Expression> keys) {
+    JoinComponents split =
+        new JoinComponents(Expressions.findColumns(Expressions.combineConjuncts(keys)));
     split.collectSteps(plan);
-    Iterator<BooleanSupplier> steps = split.pendingSteps.iterator();
-    while (steps.hasNext()) {
-      if (steps.next().getAsBoolean()) {
-        steps.remove();
-        steps = split.pendingSteps.iterator();
-      }
+    boolean hasProgress = true;
+    while (hasProgress) {
+      hasProgress = split.tryNextStep(false) || split.tryNextStep(true);
     }
     return split.components;
+  }
+
+  private boolean tryNextStep(boolean mayJoinAllPairs) {
+    allowsProducts = mayJoinAllPairs;
+    for (Iterator<BooleanSupplier> steps = pendingSteps.iterator(); steps.hasNext(); ) {
+      if (steps.next().getAsBoolean()) {
+        steps.remove();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Joins the components of {@code columns}, if the complete join has no key between them either.
+   */
+  private void multiplyComponents(Collection<Column> columns) {
+    List<PlanNode> factors =
+        components.stream()
+            .filter(component -> !Collections.disjoint(component.outputs(), columns))
+            .toList();
+    if (factors.stream()
+            .filter(factor -> !Collections.disjoint(factor.outputs(), keyColumns))
+            .count()
+        > 1) {
+      return;
+    }
+    factors.stream()
+        .reduce((left, right) -> Plans.join(JoinType.INNER, left, right, Constant.TRUE))
+        .filter(product -> product.outputs().containsAll(columns))
+        .ifPresent(
+            product -> {
+              components.removeAll(factors);
+              components.add(product);
+            });
   }
 
   /** An operator that can fail keeps its input, so that it sees no further row. */
@@ -94,6 +135,9 @@ final class JoinComponents {
   }
 
   private boolean tryApply(Collection<Column> columns, UnaryOperator<PlanNode> operator) {
+    if (allowsProducts) {
+      multiplyComponents(columns);
+    }
     int index = findComponentIndex(columns);
     if (index >= 0) {
       components.set(index, operator.apply(components.get(index)));

@@ -13,6 +13,7 @@ import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The part of {@link ErrorDeferral} for join keys that can fail. Moving a key above its join would
@@ -46,7 +47,10 @@ record JoinKeyGuards(PlanContext context) {
       Expression key = keys.get(index);
       List<Expression> laterKeys = keys.subList(index + 1, keys.size());
       for (Expression operand : listFallibleOperands(key)) {
-        addErrorBranches(selectFailingRows(rows, key, operand), operand, laterKeys, branches);
+        visitUnrejectedRows(
+            selectFailingRows(rows, key, operand),
+            laterKeys,
+            failing -> branches.add(createErrorBranch(failing, operand, keys)));
       }
       rows = selectMatchingRows(rows, key);
     }
@@ -55,21 +59,21 @@ record JoinKeyGuards(PlanContext context) {
   }
 
   /**
-   * Adds the branches that raise the error of {@code failedOperand}, unless one of {@code keys}
-   * rejects the row. A key that holds and a key that fails each get their own, so that every key
-   * remains that of a hash join.
+   * Gives {@code visitor} plans for those of {@code rows} that none of {@code keys} rejects. A key
+   * that holds and a key that fails each get their own, so that every key remains that of a hash
+   * join.
    */
-  private void addErrorBranches(
-      PlanNode rows, Expression failedOperand, List<Expression> keys, List<PlanNode> branches) {
+  private void visitUnrejectedRows(
+      PlanNode rows, List<Expression> keys, Consumer<PlanNode> visitor) {
     if (keys.isEmpty() || !context.requestCostlyGuard()) {
-      branches.add(createErrorBranch(rows, failedOperand));
+      visitor.accept(rows);
       return;
     }
     Expression key = keys.getFirst();
     List<Expression> laterKeys = keys.subList(1, keys.size());
-    addErrorBranches(selectMatchingRows(rows, key), failedOperand, laterKeys, branches);
+    visitUnrejectedRows(selectMatchingRows(rows, key), laterKeys, visitor);
     for (Expression operand : listFallibleOperands(key)) {
-      addErrorBranches(selectFailingRows(rows, key, operand), failedOperand, laterKeys, branches);
+      visitUnrejectedRows(selectFailingRows(rows, key, operand), laterKeys, visitor);
     }
   }
 
@@ -133,8 +137,8 @@ record JoinKeyGuards(PlanContext context) {
    * first row. Without the failed key, {@code plan} can be a cross product, so an input that no
    * equality connects with {@code operand} only needs to have a row.
    */
-  private PlanNode createErrorBranch(PlanNode plan, Expression operand) {
-    List<PlanNode> components = JoinComponents.splitPlan(plan);
+  private PlanNode createErrorBranch(PlanNode plan, Expression operand, List<Expression> keys) {
+    List<PlanNode> components = JoinComponents.splitPlan(plan, keys);
     PlanNode rows =
         components.stream().noneMatch(component -> readsOnly(operand, component))
             ? plan
