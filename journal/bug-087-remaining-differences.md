@@ -18,6 +18,6 @@ Rounding at each step would give a value that changes with the number of lanes, 
 `OpenBugsTest` shows the difference.
 
 **Runs.** Fresh seeds gave bugs 322 to 324, 452, 453 and cases of 115. The [latest run](../docs/differential-testing.md#the-latest-run) precedes the
-fixes of bugs 453 and 570.
+fixes of bugs 453, 570 and 571.
 
 **Not done.** A run on nodes whose C libraries round differently.

@@ -10,7 +10,6 @@
 **Fix.** `JoinComponents` splits the branch into the parts that equalities connect. The parts without the failing operand only need to have
 a row. A time limit for the retry was rejected, because the same statement would then fail only on a busy cluster.
 
-**Cost.** A condition that needs pairs of two parts that a fallible key joins no longer prevents the error (see bug 570). An operand that itself reads two
-parts still gets their product.
+**Cost.** A condition that needs pairs of two parts that a fallible key joins no longer prevents the error (see bug 570). Bug 571 was the rest.
 
 **Test.** `FailingJoinKeyTest`, which times out without the fix. The script passes: its queries fail after 3.2 s and 0.5 s.

@@ -19,4 +19,18 @@ class FailingJoinKeyTest extends SqlClientTestBase {
         """,
         "22P02");
   }
+
+  @Test
+  void checksAnOperandOfTwoTablesAfterTheKeyThatJoinsThem() throws SQLException {
+    client.execute(
+        "CREATE TABLE coded_sales AS SELECT id, id::text AS customer FROM generate_series(0, 300000) id");
+    client.execute("SET statement_timeout = '90s'");
+
+    client.assertError(
+        """
+        SELECT 1 / min(s.id) FROM coded_sales s
+        JOIN coded_sales c ON trim(s.customer)::int = c.id AND s.id + c.id = c.id
+        """,
+        "22012");
+  }
 }

@@ -14,6 +14,7 @@ import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The part of {@link ErrorDeferral} for join keys that can fail. Moving a key above its join would
@@ -43,9 +44,10 @@ record JoinKeyGuards(PlanContext context) {
     }
     List<PlanNode> branches = new ArrayList<>();
     PlanNode rows = shareJoinInputs(plan);
-    for (int index = 0; index < keys.size(); index++) {
-      Expression key = keys.get(index);
-      List<Expression> laterKeys = keys.subList(index + 1, keys.size());
+    List<Expression> laterKeys = new ArrayList<>(keys);
+    while (!laterKeys.isEmpty()) {
+      Expression key = chooseNextKey(rows, laterKeys, keys);
+      laterKeys.remove(key);
       for (Expression operand : listFallibleOperands(key)) {
         visitUnrejectedRows(
             selectFailingRows(rows, key, operand),
@@ -75,6 +77,20 @@ record JoinKeyGuards(PlanContext context) {
     for (Expression operand : listFallibleOperands(key)) {
       visitUnrejectedRows(selectFailingRows(rows, key, operand), laterKeys, visitor);
     }
+  }
+
+  /**
+   * Prefers a key whose errors can be found without the product of inputs that another key joins.
+   */
+  private static Expression chooseNextKey(
+      PlanNode rows, List<Expression> candidates, List<Expression> keys) {
+    List<PlanNode> components = JoinComponents.splitPlan(rows, keys);
+    Predicate<Expression> readsOneComponent =
+        operand -> components.stream().anyMatch(component -> readsOnly(operand, component));
+    return candidates.stream()
+        .filter(key -> listFallibleOperands(key).stream().allMatch(readsOneComponent))
+        .findFirst()
+        .orElse(candidates.getFirst());
   }
 
   private static List<Expression> listFallibleOperands(Expression key) {
