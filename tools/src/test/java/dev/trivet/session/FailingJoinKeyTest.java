@@ -21,6 +21,20 @@ class FailingJoinKeyTest extends SqlClientTestBase {
   }
 
   @Test
+  void rangeJoinSeesOnlyTheRowsThatTheKeyMatches() throws SQLException {
+    client.execute(
+        "CREATE TABLE coded_ranges AS SELECT id, id::text AS customer FROM generate_series(0, 500000) id");
+    client.execute("SET statement_timeout = '90s'");
+
+    client.assertError(
+        """
+        SELECT 1 / min(o.id) FROM coded_ranges o JOIN coded_ranges c ON o.customer::int = c.id
+        JOIN coded_ranges r ON c.id BETWEEN r.id AND greatest(r.id, 1) WHERE o.id < 10
+        """,
+        "22012");
+  }
+
+  @Test
   void checksAnOperandOfTwoTablesAfterTheKeyThatJoinsThem() throws SQLException {
     client.execute(
         "CREATE TABLE coded_sales AS SELECT id, id::text AS customer FROM generate_series(0, 300000) id");

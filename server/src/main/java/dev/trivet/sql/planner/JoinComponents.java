@@ -29,16 +29,18 @@ final class JoinComponents {
   private final List<BooleanSupplier> pendingSteps = new ArrayList<>();
 
   private final Set<Column> keyColumns;
+  private final Set<Column> failingColumns;
   private boolean allowsProducts;
 
-  private JoinComponents(Set<Column> keyColumns) {
+  private JoinComponents(Set<Column> keyColumns, Set<Column> failingColumns) {
+    this.failingColumns = failingColumns;
     this.keyColumns = keyColumns;
   }
 
-  /** {@code plan} must be repeatable, and may lack any of {@code keys}. */
-  static List<PlanNode> splitPlan(PlanNode plan, List<Expression> keys) {
+  /** {@code plan} must be repeatable, and may lack any of {@code keys}. It keeps only the rows on which an operand that reads {@code failingColumns} fails. */
+  static List<PlanNode> splitPlan(PlanNode plan, List<Expression> keys, Set<Column> failingColumns) {
     JoinComponents split =
-        new JoinComponents(Expressions.findColumns(Expressions.combineConjuncts(keys)));
+        new JoinComponents(Expressions.findColumns(Expressions.combineConjuncts(keys)), failingColumns);
     split.collectSteps(plan);
     boolean hasProgress = true;
     while (hasProgress) {
@@ -70,6 +72,11 @@ final class JoinComponents {
             .filter(factor -> !Collections.disjoint(factor.outputs(), keyColumns))
             .count()
         > 1) {
+      return;
+    }
+    // Without the key, any other product can have far more pairs than the complete join compares.
+    if (factors.stream().filter(factor -> !PlanProperties.hasAtMostOneRow(factor)).count() > 1
+        && factors.stream().allMatch(factor -> Collections.disjoint(factor.outputs(), failingColumns))) {
       return;
     }
     factors.stream()

@@ -1,5 +1,6 @@
 package dev.trivet.sql.planner;
 
+import java.util.Set;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.ErrorCalls;
 import dev.trivet.expression.ExpressionProperties;
@@ -84,7 +85,7 @@ record JoinKeyGuards(PlanContext context) {
    */
   private static Expression chooseNextKey(
       PlanNode rows, List<Expression> candidates, List<Expression> keys) {
-    List<PlanNode> components = JoinComponents.splitPlan(rows, keys);
+    List<PlanNode> components = JoinComponents.splitPlan(rows, keys, Set.of());
     Predicate<Expression> readsOneComponent =
         operand -> components.stream().anyMatch(component -> readsOnly(operand, component));
     return candidates.stream()
@@ -154,7 +155,7 @@ record JoinKeyGuards(PlanContext context) {
    * equality connects with {@code operand} only needs to have a row.
    */
   private PlanNode createErrorBranch(PlanNode plan, Expression operand, List<Expression> keys) {
-    List<PlanNode> components = JoinComponents.splitPlan(plan, keys);
+    List<PlanNode> components = JoinComponents.splitPlan(plan, keys, Expressions.findColumns(operand));
     PlanNode rows =
         components.stream().noneMatch(component -> readsOnly(operand, component))
             ? plan
