@@ -1,5 +1,7 @@
 package dev.trivet.node;
 
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
@@ -48,8 +50,9 @@ final class CoordinatorFence implements AutoCloseable {
   private final Map<ProcessId, Long> expiryTicks = new HashMap<>();
 
   private final Set<ProcessId> replaced = new HashSet<>();
-  private final Set<ProcessId> reported = new HashSet<>();
+  private final Set<ProcessId> reported = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> askedIncarnations = new ConcurrentHashMap<>();
+  private final Set<String> dialedIds = ConcurrentHashMap.newKeySet();
   private long tick;
 
   // Used only by the thread of checks.
@@ -122,10 +125,25 @@ final class CoordinatorFence implements AutoCloseable {
           "two processes run with node_id {}; stop the one that is not at its configured address",
           nodeId);
       // The connected one may be an accidental duplicate that dialed first after this node's start.
+      dialedIds.add(nodeId);
       transport.disconnect(nodeId, "another process has its node_id");
-      var _ = transport.call(nodeId, new NodeMessages.Ping());
+      var _ =
+          transport
+              .call(nodeId, new NodeMessages.Ping())
+              .whenComplete((_, error) -> finishDial(process, error != null));
+    }
+    if (!replaced.contains(process) && dialedIds.contains(nodeId)) {
+      // This dialer would take the session before the process at that address has answered.
+      throw new TrivetException(SqlState.CONNECTION_FAILURE, "the configured address of " + nodeId + " is being dialed");
     }
     return !replaced.contains(process);
+  }
+
+  private void finishDial(ProcessId refused, boolean hasFailed) {
+    dialedIds.remove(refused.nodeId);
+    if (hasFailed) {
+      reported.remove(refused);
+    }
   }
 
   private void saveProcesses() {

@@ -1,5 +1,8 @@
 package dev.trivet.cluster;
 
+import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
@@ -83,6 +86,30 @@ class ReplacedCoordinatorTest extends LoadFixture {
           () ->
               peer.getPeerIncarnation(COORDINATOR) == originalId.incarnation
                   && !original.isRefused());
+    }
+  }
+
+  @Test
+  void duplicateCannotConnectWhileTheConfiguredAddressIsDialed() throws IOException {
+    startCluster(3, 1);
+    ProcessId original = new ProcessId(COORDINATOR, cluster.getNode(COORDINATOR).getTransport().getIncarnation());
+    Transport peer = cluster.getNode("coordinator-1").getTransport();
+    InProcessCluster.waitUntil("the process is recorded", () -> readProcesses(peer.getNodeId()).current.contains(original));
+    cluster.killNode(COORDINATOR);
+    try (Transport duplicate = openDialer(peer.getNodeId(), original.incarnation + 1);
+        ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      InProcessCluster.waitUntil(
+          "the duplicate has replaced it",
+          () -> {
+            var _ = duplicate.call(peer.getNodeId(), new Ping());
+            return readProcesses(peer.getNodeId()).replaced.contains(original);
+          });
+      peer.setAddress(COORDINATOR, (InetSocketAddress) silent.getLocalSocketAddress());
+      assertThat(isDialerRefused(peer.getNodeId(), original.incarnation)).isTrue();
+      try (Transport redial = openDialer(peer.getNodeId(), duplicate.getIncarnation())) {
+        assertFails(SqlState.CONNECTION_FAILURE, "during authentication", () -> Futures.await(redial.call(peer.getNodeId(), new Ping())));
+        assertThat(redial.isRefused()).isFalse();
+      }
     }
   }
 
