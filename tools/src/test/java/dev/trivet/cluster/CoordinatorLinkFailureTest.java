@@ -12,9 +12,12 @@ class CoordinatorLinkFailureTest extends LoadFixture {
         InProcessCluster.start(directory, InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
     String leaderId = cluster.waitForLeader();
     String followerId = getFollowerIds().getFirst();
+    String thirdId = getFollowerIds().getLast();
     cluster.getNode(followerId).getTransport().setFault(NetworkFault.ofPartition(Set.of(leaderId)));
 
     openSnapshot(followerId).close();
     openSnapshot(leaderId).close();
+    InProcessCluster.waitUntil(
+        "the third coordinator leads", () -> cluster.waitForLeader().equals(thirdId));
   }
 }

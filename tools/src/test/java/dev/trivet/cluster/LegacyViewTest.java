@@ -32,6 +32,14 @@ class LegacyViewTest extends LoadFixture {
   }
 
   @Test
+  void columnAfterAStarKeepsItsName() throws SQLException {
+    readAfterReplacement("SELECT *, 3 AS c FROM base");
+    try (Connection connection = cluster.connect()) {
+      assertThat(Jdbc.queryStrings(connection, "SELECT c FROM reader")).containsExactly("3");
+    }
+  }
+
+  @Test
   void outerNameIsNotCapturedByAnAddedColumn() throws SQLException {
     List<String> values =
         readAfterReplacement("SELECT 1 AS a, (SELECT b FROM base) AS c FROM (SELECT 3 AS b) o");
