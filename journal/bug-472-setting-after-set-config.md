@@ -9,3 +9,6 @@
 **Fix.** `current_setting` first looks for an assignment earlier in the statement.
 
 **Test.** `SessionTest.readsASettingThatAnEarlierItemAssigns` fails without the fix.
+
+**Open.** A grouped query, and a subquery's view or aggregate, read the old value ([bug 550](bug-550-aggregate-after-set-config.md)).
+`OpenBugsTest` shows the first.

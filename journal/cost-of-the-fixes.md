@@ -3,10 +3,10 @@
 `trivet benchmark queries --profile unthrottled-8 --scale-factor 10 --runs 3 --warmups 2`, keyed layout, on an otherwise
 idle machine with 32 AMD EPYC cores. The two commits alternated, each on a new cluster, and every answer was verified.
 
-| Seconds, in three runs | 259d100 | e1381d65 |
+| Seconds, in three runs | 259d100 | 99bab1f2 |
 |---|---|---|
-| The 12 queries, geometric mean | 0.295, 0.273, 0.277 | 0.278, 0.277, 0.275 |
-| Load of 144M rows from Parquet | 21.0, 17.8, 17.7 | 18.4, 17.8, 17.6 |
+| The 12 queries, geometric mean | 0.326, 0.292, 0.285 | 0.324, 0.301, 0.271 |
+| Load of 144M rows from Parquet | 24.4, 20.9, 19.8 | 20.4, 19.0, 18.1 |
 
 The same with `--profile siltmark-240 --scale-factor 30 --runs 1 --warmups 1`, on a cluster that each commit loaded once:
 

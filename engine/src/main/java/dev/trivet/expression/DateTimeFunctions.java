@@ -155,7 +155,10 @@ final class DateTimeFunctions {
                     type.kind() == Kind.DATE && field.isTimeOfDay() ? 0 : extractField(row, field);
                 double divisor = (double) NumericMath.getPowerOfTen(field.getScale(type));
                 // PostgreSQL rounds the fraction of a second before it adds the whole seconds.
-                long fraction = field == DateField.SECOND || field == DateField.MILLISECOND ? unscaled % 1_000_000 : 0;
+                long fraction =
+                    field == DateField.SECOND || field == DateField.MILLISECOND
+                        ? unscaled % 1_000_000
+                        : 0;
                 return (double) (unscaled - fraction) / divisor + (double) fraction / divisor;
               });
     }

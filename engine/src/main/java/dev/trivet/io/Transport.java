@@ -96,7 +96,10 @@ public final class Transport implements AutoCloseable {
     return network.getAddresses().containsKey(nodeId);
   }
 
-  /** Sets which node ids and incarnations may connect. {@code check} runs on an event loop. If it throws, the connection is closed without a refusal. */
+  /**
+   * Sets which node ids and incarnations may connect. {@code check} runs on an event loop. If it
+   * throws, the connection is closed without a refusal.
+   */
   public void setDialerCheck(BiPredicate<String, Long> check) {
     network.setDialerCheck(check);
   }

@@ -1,7 +1,7 @@
 package dev.trivet.node;
 
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
@@ -134,7 +134,8 @@ final class CoordinatorFence implements AutoCloseable {
     }
     if (!replaced.contains(process) && dialedIds.contains(nodeId)) {
       // This dialer would take the session before the process at that address has answered.
-      throw new TrivetException(SqlState.CONNECTION_FAILURE, "the configured address of " + nodeId + " is being dialed");
+      throw new TrivetException(
+          SqlState.CONNECTION_FAILURE, "the configured address of " + nodeId + " is being dialed");
     }
     return !replaced.contains(process);
   }

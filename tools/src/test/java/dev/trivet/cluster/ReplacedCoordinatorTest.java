@@ -1,8 +1,5 @@
 package dev.trivet.cluster;
 
-import java.net.InetSocketAddress;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
@@ -17,6 +14,9 @@ import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.storage.RecordFiles;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -92,9 +92,12 @@ class ReplacedCoordinatorTest extends LoadFixture {
   @Test
   void duplicateCannotConnectWhileTheConfiguredAddressIsDialed() throws IOException {
     startCluster(3, 1);
-    ProcessId original = new ProcessId(COORDINATOR, cluster.getNode(COORDINATOR).getTransport().getIncarnation());
+    ProcessId original =
+        new ProcessId(COORDINATOR, cluster.getNode(COORDINATOR).getTransport().getIncarnation());
     Transport peer = cluster.getNode("coordinator-1").getTransport();
-    InProcessCluster.waitUntil("the process is recorded", () -> readProcesses(peer.getNodeId()).current.contains(original));
+    InProcessCluster.waitUntil(
+        "the process is recorded",
+        () -> readProcesses(peer.getNodeId()).current.contains(original));
     cluster.killNode(COORDINATOR);
     try (Transport duplicate = openDialer(peer.getNodeId(), original.incarnation + 1);
         ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
@@ -107,7 +110,10 @@ class ReplacedCoordinatorTest extends LoadFixture {
       peer.setAddress(COORDINATOR, (InetSocketAddress) silent.getLocalSocketAddress());
       assertThat(isDialerRefused(peer.getNodeId(), original.incarnation)).isTrue();
       try (Transport redial = openDialer(peer.getNodeId(), duplicate.getIncarnation())) {
-        assertFails(SqlState.CONNECTION_FAILURE, "during authentication", () -> Futures.await(redial.call(peer.getNodeId(), new Ping())));
+        assertFails(
+            SqlState.CONNECTION_FAILURE,
+            "during authentication",
+            () -> Futures.await(redial.call(peer.getNodeId(), new Ping())));
         assertThat(redial.isRefused()).isFalse();
       }
     }

@@ -37,10 +37,15 @@ final class JoinComponents {
     this.keyColumns = keyColumns;
   }
 
-  /** {@code plan} must be repeatable, and may lack any of {@code keys}. It keeps only the rows on which an operand that reads {@code failingColumns} fails. */
-  static List<PlanNode> splitPlan(PlanNode plan, List<Expression> keys, Set<Column> failingColumns) {
+  /**
+   * {@code plan} must be repeatable, and may lack any of {@code keys}. It keeps only the rows on
+   * which an operand that reads {@code failingColumns} fails.
+   */
+  static List<PlanNode> splitPlan(
+      PlanNode plan, List<Expression> keys, Set<Column> failingColumns) {
     JoinComponents split =
-        new JoinComponents(Expressions.findColumns(Expressions.combineConjuncts(keys)), failingColumns);
+        new JoinComponents(
+            Expressions.findColumns(Expressions.combineConjuncts(keys)), failingColumns);
     split.collectSteps(plan);
     boolean hasProgress = true;
     while (hasProgress) {
@@ -76,7 +81,8 @@ final class JoinComponents {
     }
     // Without the key, any other product can have far more pairs than the complete join compares.
     if (factors.stream().filter(factor -> !PlanProperties.hasAtMostOneRow(factor)).count() > 1
-        && factors.stream().allMatch(factor -> Collections.disjoint(factor.outputs(), failingColumns))) {
+        && factors.stream()
+            .allMatch(factor -> Collections.disjoint(factor.outputs(), failingColumns))) {
       return;
     }
     factors.stream()

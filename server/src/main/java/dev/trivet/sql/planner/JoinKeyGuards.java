@@ -1,6 +1,5 @@
 package dev.trivet.sql.planner;
 
-import java.util.Set;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.ErrorCalls;
 import dev.trivet.expression.ExpressionProperties;
@@ -14,6 +13,7 @@ import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -155,7 +155,8 @@ record JoinKeyGuards(PlanContext context) {
    * equality connects with {@code operand} only needs to have a row.
    */
   private PlanNode createErrorBranch(PlanNode plan, Expression operand, List<Expression> keys) {
-    List<PlanNode> components = JoinComponents.splitPlan(plan, keys, Expressions.findColumns(operand));
+    List<PlanNode> components =
+        JoinComponents.splitPlan(plan, keys, Expressions.findColumns(operand));
     PlanNode rows =
         components.stream().noneMatch(component -> readsOnly(operand, component))
             ? plan
