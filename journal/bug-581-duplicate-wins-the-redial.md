@@ -5,12 +5,15 @@
 **Symptom.** The original refused its clients, as in [bug 563](bug-563-duplicate-stops-the-original.md), in most runs
 with several restarts.
 
-**Cause.** The peer dialed the configured address once, and the duplicate's own dial could take that session first.
+**Cause.** The peer dialed the configured address once, and the duplicate's own dial could take that session first. By
+reading, another node's outdated list could also mark the original as replaced again. The refusal outlasted the peer.
 
-**Fix.** During that dial the peer closes other connections of the node id. A failed dial is repeated at the next
-refusal.
+**Fix.** During that dial the peer closes other connections of the node id. That alone still failed in one of four runs.
+So it also dials at each refusal, until another process has answered three times. A refusal ends when its node cannot be
+reached.
 
-**Cost.** A node whose configured address for a coordinator is unreachable stays without a connection to it while a
-replaced process runs.
+**Cost.** A true replacement loses three connections to each node when its predecessor resumes. A node whose configured
+address for a coordinator is unreachable stays without a connection to it while a replaced process runs.
 
-**Test.** `ReplacedCoordinatorTest.duplicateCannotConnectWhileTheConfiguredAddressIsDialed` fails without the fix.
+**Test.** In `ReplacedCoordinatorTest`, `duplicateCannotConnectWhileTheConfiguredAddressIsDialed` and
+`refusalEndsWithTheRefusingNode` fail without the fix. Only the scripts cover the repeated dial.

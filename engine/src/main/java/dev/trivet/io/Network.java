@@ -301,6 +301,8 @@ final class Network implements AutoCloseable {
         .addListener(
             connected -> {
               if (!connected.isSuccess()) {
+                // A node that is down cannot withdraw its refusal.
+                refusingIds.remove(peer.getNodeId());
                 failPeer(peer, String.valueOf(connected.cause().getMessage()));
               }
             });

@@ -30,6 +30,10 @@ final class CoordinatorFence implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorFence.class);
   private static final String FILE_NAME = "coordinator-processes";
   private static final int MAX_PROCESS_COUNT = 256;
+
+  /** A duplicate whose handshake has already begun can answer in place of the dialed process. */
+  private static final int MAX_MISSED_DIAL_COUNT = 3;
+
   private static final int WRITE_RETRY_TICK_COUNT = 60;
 
   record ProcessId(String nodeId, long incarnation) {}
@@ -50,7 +54,12 @@ final class CoordinatorFence implements AutoCloseable {
   private final Map<ProcessId, Long> expiryTicks = new HashMap<>();
 
   private final Set<ProcessId> replaced = new HashSet<>();
-  private final Set<ProcessId> reported = ConcurrentHashMap.newKeySet();
+
+  /**
+   * For each refused process, the dials of its node's address that another process has answered.
+   */
+  private final Map<ProcessId, Integer> missedDialCounts = new ConcurrentHashMap<>();
+
   private final Map<String, Long> askedIncarnations = new ConcurrentHashMap<>();
   private final Set<String> dialedIds = ConcurrentHashMap.newKeySet();
   private long tick;
@@ -120,17 +129,18 @@ final class CoordinatorFence implements AutoCloseable {
   private synchronized boolean admitsProcess(String nodeId, long incarnation) {
     updateProcesses();
     ProcessId process = new ProcessId(nodeId, incarnation);
-    if (replaced.contains(process) && reported.add(process)) {
+    if (replaced.contains(process)
+        && missedDialCounts.getOrDefault(process, 0) < MAX_MISSED_DIAL_COUNT
+        && dialedIds.add(nodeId)) {
       LOG.error(
           "two processes run with node_id {}; stop the one that is not at its configured address",
           nodeId);
       // The connected one may be an accidental duplicate that dialed first after this node's start.
-      dialedIds.add(nodeId);
       transport.disconnect(nodeId, "another process has its node_id");
       var _ =
           transport
               .call(nodeId, new NodeMessages.Ping())
-              .whenComplete((_, error) -> finishDial(process, error != null));
+              .whenComplete((_, _) -> finishDial(process));
     }
     if (!replaced.contains(process) && dialedIds.contains(nodeId)) {
       // This dialer would take the session before the process at that address has answered.
@@ -140,11 +150,12 @@ final class CoordinatorFence implements AutoCloseable {
     return !replaced.contains(process);
   }
 
-  private void finishDial(ProcessId refused, boolean hasFailed) {
-    dialedIds.remove(refused.nodeId);
-    if (hasFailed) {
-      reported.remove(refused);
+  private void finishDial(ProcessId refused) {
+    long incarnation = transport.getPeerIncarnation(refused.nodeId);
+    if (incarnation != 0 && incarnation != refused.incarnation) {
+      missedDialCounts.merge(refused, 1, Integer::sum);
     }
+    dialedIds.remove(refused.nodeId);
   }
 
   private void saveProcesses() {
@@ -186,7 +197,7 @@ final class CoordinatorFence implements AutoCloseable {
   private void recordConnected(ProcessId connected) {
     // A replaced process is connected only if this node has found it at the configured address.
     replaced.remove(connected);
-    reported.remove(connected);
+    missedDialCounts.remove(connected);
     expiryTicks.put(connected, tick + timeoutTicks);
     expiryTicks.forEach(
         (process, expiryTick) -> {

@@ -120,6 +120,23 @@ class ReplacedCoordinatorTest extends LoadFixture {
   }
 
   @Test
+  void refusalEndsWithTheRefusingNode() {
+    startCluster(3, 1);
+    Transport refused = cluster.getNode(COORDINATOR).getTransport();
+    Transport peer = cluster.getNode("coordinator-1").getTransport();
+    peer.setDialerCheck((nodeId, _) -> !nodeId.equals(COORDINATOR));
+    peer.setAddress(COORDINATOR, cluster.getNode("worker-0").getTransport().getAddress());
+    InProcessCluster.waitUntil(
+        "it is refused",
+        () -> {
+          peer.disconnect(COORDINATOR, "its address has changed");
+          return refused.isRefused();
+        });
+    cluster.killNode(peer.getNodeId());
+    InProcessCluster.waitUntil("the refusal has ended", () -> !refused.isRefused());
+  }
+
+  @Test
   void refusedPairServesNothingAlthoughItIsAQuorum() {
     startCluster(3, 1);
     Transport survivor = cluster.getNode("coordinator-2").getTransport();
