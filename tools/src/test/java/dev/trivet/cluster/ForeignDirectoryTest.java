@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import dev.trivet.node.NodeState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -245,8 +246,14 @@ class ForeignDirectoryTest extends LoadFixture {
       InProcessCluster.waitUntil(
           "both have substitutes",
           () -> catalog.getLocalState().placement().replacedNodeIds().size() == 2);
+      List<Long> confirmedStarts = catalog.getLocalState().history().listConfirmedStarts();
       cluster.killNode(COORDINATOR);
-      restartNode(COORDINATOR);
+      cluster.startNode(COORDINATOR);
+      // The substitutes stay catching_up: both replicas of some buckets are down.
+      InProcessCluster.waitUntil(
+          "the start is confirmed",
+          () -> cluster.getCoordinator(COORDINATOR).getStatus().state() == NodeState.READY
+           && !confirmedStarts.containsAll(cluster.getCoordinator(COORDINATOR).getCatalog().getLocalState().history().listConfirmedStarts()));
     }
     executeSql("TRUNCATE t");
     cluster.killNode("worker-0");
