@@ -1,6 +1,5 @@
 package dev.trivet.cluster;
 
-import dev.trivet.node.NodeState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.node.NodeState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -252,8 +252,15 @@ class ForeignDirectoryTest extends LoadFixture {
       // The substitutes stay catching_up: both replicas of some buckets are down.
       InProcessCluster.waitUntil(
           "the start is confirmed",
-          () -> cluster.getCoordinator(COORDINATOR).getStatus().state() == NodeState.READY
-           && !confirmedStarts.containsAll(cluster.getCoordinator(COORDINATOR).getCatalog().getLocalState().history().listConfirmedStarts()));
+          () ->
+              cluster.getCoordinator(COORDINATOR).getStatus().state() == NodeState.READY
+                  && !confirmedStarts.containsAll(
+                      cluster
+                          .getCoordinator(COORDINATOR)
+                          .getCatalog()
+                          .getLocalState()
+                          .history()
+                          .listConfirmedStarts()));
     }
     executeSql("TRUNCATE t");
     cluster.killNode("worker-0");
