@@ -50,7 +50,15 @@ record ParquetFile(
   @Override
   public List<String> readColumnNames() throws IOException {
     try (ParquetFileReader reader = openReader()) {
-      return listFieldNames(ParquetColumn.readAll(path, reader), reader);
+      List<String> names = listFieldNames(ParquetColumn.readAll(path, reader), reader);
+      DataFrameMetadata.findNamedIndex(reader.getFileMetaData().keyValueMetadata())
+          .filter(index -> !names.contains(index.name()))
+          .ifPresent(
+              index ->
+                  listener.reportNotice(
+                      "%s: the pandas index \"%s\" does not describe this file's rows, and is not loaded"
+                          .formatted(path, index.name())));
+      return names;
     }
   }
 

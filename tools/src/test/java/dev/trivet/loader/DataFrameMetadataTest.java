@@ -48,6 +48,14 @@ class DataFrameMetadataTest extends LoadTestBase {
   }
 
   @Test
+  void reportsAnIndexThatTheCreatedTableOmits() throws SQLException {
+    Path file = writeIndexedFile("\"id\"", -50_000);
+    assertThat(loadFiles("--create", "--skip-unknown-columns", "omitted_index", file))
+        .contains("the pandas index \"id\" does not describe this file's rows, and is not loaded");
+    client.assertRows("SELECT count(*) FROM omitted_index", "10000");
+  }
+
+  @Test
   void loadsDurationsOfAnyUnitAsIntervals() throws SQLException {
     Path seconds = writeArrowValue("s", SECONDS_SCHEMA, -90);
     loadFiles(
