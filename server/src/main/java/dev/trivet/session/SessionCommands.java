@@ -29,7 +29,9 @@ record SessionCommands(SessionState session) {
     TransactionState transaction = session.transaction();
     return switch (statement) {
       case Statement.Begin begin -> runCommand("BEGIN", () -> beginBlock(begin.modes()));
-      case Statement.Commit _ -> endBlock(transaction.getStatus() != TransactionStatus.FAILED);
+      case Statement.Commit _ when transaction.getStatus() == TransactionStatus.FAILED ->
+          runCommand("ROLLBACK", transaction::rollbackForCommit);
+      case Statement.Commit _ -> endBlock(true);
       case Statement.Rollback _ -> endBlock(false);
       case Statement.Savepoint(String name) ->
           runCommand("SAVEPOINT", () -> transaction.createSavepoint(name));

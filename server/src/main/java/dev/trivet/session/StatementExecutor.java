@@ -47,7 +47,11 @@ final class StatementExecutor {
     boolean endsTransaction =
         statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
     if (!endsTransaction) {
-      session.checkLocalAccess();
+      try {
+        session.checkLocalAccess();
+      } catch (TrivetException error) {
+        throw recordError(statement, error);
+      }
     }
     if (session.manager().isDraining() && !session.transaction().isOpen()) {
       throw new TrivetException(
@@ -153,6 +157,28 @@ final class StatementExecutor {
       Map<Integer, DataType> elementTypes,
       QueryRecord record) {
     checkTransactionStatus(parsed.statement());
+    try {
+      return runStatement(parsed, parameters, elementTypes, record);
+    } catch (TrivetException error) {
+      throw recordError(parsed.statement(), error);
+    }
+  }
+
+  /** Returns {@code error}, after the transaction has recorded that of a savepoint command. */
+  private TrivetException recordError(Statement statement, TrivetException error) {
+    if (statement instanceof Statement.Savepoint
+        || statement instanceof Statement.ReleaseSavepoint
+        || statement instanceof Statement.RollbackToSavepoint) {
+      session.transaction().recordSavepointError(error);
+    }
+    return error;
+  }
+
+  private Result runStatement(
+      ParsedStatement parsed,
+      List<Constant> parameters,
+      Map<Integer, DataType> elementTypes,
+      QueryRecord record) {
     session.transaction().beginStatement();
     if (needsFinishedLoads(parsed.statement())) {
       session.transaction().finishOpenLoad();

@@ -35,6 +35,7 @@ final class TransactionState {
     @Nullable Transaction transaction;
 
     @Nullable OpenLoad openLoad;
+    @Nullable TrivetException savepointError;
     int writeCount;
     long statementCount;
 
@@ -199,6 +200,32 @@ final class TransactionState {
     endTransaction(false);
   }
 
+  /**
+   * Handles COMMIT in a failed block. Like PostgreSQL it just rolls back, unless a savepoint
+   * command has failed. Drivers send those themselves, and psycopg hides their errors from the
+   * application.
+   */
+  void rollbackForCommit() {
+    TrivetException error = getOpen().savepointError;
+    rollback();
+    if (error != null) {
+      throw new TrivetException(
+          error.getSqlState(),
+          "the transaction was rolled back, because a savepoint command failed: "
+              + error.getMessage(),
+          error);
+    }
+  }
+
+  /** Keeps a savepoint command's {@code error} for COMMIT, unless PostgreSQL raises it too. */
+  void recordSavepointError(TrivetException error) {
+    if (status != TransactionStatus.IDLE
+        && error.getSqlState() != SqlState.IN_FAILED_SQL_TRANSACTION
+        && error.getSqlState() != SqlState.INVALID_SAVEPOINT_SPECIFICATION) {
+      getOpen().savepointError = error;
+    }
+  }
+
   /** Handles an error: it ends an implicit transaction, and marks a block as failed. */
   void abort() {
     if (status == TransactionStatus.IDLE) {
@@ -244,6 +271,7 @@ final class TransactionState {
     dropSavepointsFrom(index + 1);
     objects.closePortalsFrom(savepoint.portalCount());
     settings.restoreState(savepoint.settings());
+    getOpen().savepointError = null;
     status = TransactionStatus.IN_BLOCK;
   }
 

@@ -84,6 +84,17 @@ class TransactionTest extends SqlClientTestBase {
   }
 
   @Test
+  void commitReportsARefusedRollbackToSavepoint() throws SQLException {
+    client.execute("CREATE TABLE nested (id int NOT NULL)");
+    client.execute("BEGIN; INSERT INTO nested VALUES (1); SAVEPOINT s");
+    client.assertError("INSERT INTO nested VALUES (NULL)", "23502");
+    client.assertError("ROLLBACK TO s", "0A000");
+    client.assertError("RELEASE s", "25P02");
+    client.assertError("COMMIT", "0A000");
+    client.assertRows("SELECT count(*) FROM nested", "0");
+  }
+
+  @Test
   void combinesConsecutiveInsertsOfLiteralsIntoOneLoad() throws SQLException {
     client.execute("CREATE TABLE combined (id int NOT NULL); CREATE TABLE combined_other (id int)");
     client.execute("BEGIN; INSERT INTO combined VALUES (1); INSERT INTO combined VALUES (-2::int)");
