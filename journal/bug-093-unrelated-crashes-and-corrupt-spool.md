@@ -50,10 +50,19 @@ Adjacent blocks are in different stripes.
 **Cost.** About 1/16 more disk space for a result over 4 MB, up to twice the space if a few rows of megabytes dominate it, and two blocks of
 memory while it is written.
 
-**What remains.** Two damaged blocks of one stripe, a truncated file or a failed disk. The client then gets only rows with valid checksums,
-and 58030 in place of a completion, as from a PostgreSQL server whose disk fails during a result.
+**Second fix.** Parity does not cover two damaged blocks of one stripe, a truncated file or a failed disk. So `ResultMirror` also sends the file's blocks
+to the workers' disks, in chunks of 256 KiB whose checksums stay on the coordinator. Keeping the last fragment's outputs instead would need no
+transfer, but an open cursor would hold the workers' memory outside admission, and a query that scans no table has no such outputs.
+
+**Its cost.** One more transfer and write of a result over 4 MB, that space on the workers while it is open, and a new message. On two unthrottled worker
+processes, the first of 3M rows with 32 characters each came after 0.75 s instead of 0.64 s (best of 15). A worker that hangs can delay such a result by 5 s.
+
+**What remains.** The loss of both copies: the spool is unreadable, and a worker with a part of the mirror has failed or lacked the space. The client then
+gets only rows with valid checksums, and an error in place of a completion.
 
 **Test.** `QueryRecoveryTest.damagedSectorOfAResultSpoolIsRestored` includes the case that was an expected failure, and
-`ParityBlockStoreTest` damages each sector in turn. `corruptResultSpoolFailsTheStatement` now damages 50 sectors.
+`ParityBlockStoreTest` damages each sector in turn. `corruptResultSpoolFailsTheStatement` now damages 50 sectors and kills the mirror's worker.
+`resultIsCompleteOnceItsFirstRowIsSent`, which was an expected failure, and `ResultMirrorTest` cover the mirror. On real processes, zeroing both files under an
+open cursor gave 58030 after 101,000 of 3M rows, and now gives all rows.
 
-`queryOutlastsCrashesThatAnotherStatementCauses` and `resultIsCompleteOnceItsFirstRowIsSent` are expected failures for the two remaining limits.
+`queryOutlastsCrashesThatAnotherStatementCauses` is an expected failure for the remaining limit.

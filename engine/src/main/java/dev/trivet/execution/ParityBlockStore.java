@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ public final class ParityBlockStore implements AutoCloseable {
   private final BlockStore parity;
   private final IoAccount account;
   private final List<byte[]> openParityBlocks = new ArrayList<>();
+  private final AtomicBoolean hasLoggedError = new AtomicBoolean();
 
   /** For each stripe, the XOR of its blocks' lengths. */
   private final List<Integer> lengthParities = new ArrayList<>();
@@ -49,7 +51,7 @@ public final class ParityBlockStore implements AutoCloseable {
   public void appendBlock(byte[] block) {
     data.append(block, account);
     blockCount++;
-    if (data.getFileBytes() == 0) {
+    if (!hasFileBlocks()) {
       residentPrefixCount++;
       return;
     }
@@ -77,16 +79,24 @@ public final class ParityBlockStore implements AutoCloseable {
     return blockCount;
   }
 
-  /** Fails with IO_ERROR if block {@code index} and another of its stripe are unreadable. */
+  public boolean hasFileBlocks() {
+    return data.getFileBytes() > 0;
+  }
+
+  /** Fails if block {@code index} and another of its stripe are unreadable. */
   public CompletableFuture<byte[]> readBlockAsync(int index) {
     return data.readAsync(index, account)
         .exceptionallyCompose(
             cause -> {
               TrivetException error = TrivetException.from(cause);
-              if (error.getSqlState() != SqlState.IO_ERROR) {
+              // A truncated file gives DATA_CORRUPTED.
+              if (error.getSqlState() != SqlState.IO_ERROR
+                  && error.getSqlState() != SqlState.DATA_CORRUPTED) {
                 throw error;
               }
-              LOG.warn("{}; restoring the block from its parity", error.getMessage());
+              if (!hasLoggedError.getAndSet(true)) {
+                LOG.warn("{}; restoring this file's unreadable blocks", error.getMessage());
+              }
               return Futures.supplyAsync(() -> restoreBlock(index));
             });
   }

@@ -171,6 +171,12 @@ public final class QueryMessages {
       long queryId, long attemptId, int task, double residentFraction, String coordinatorId)
       implements Request<Void> {}
 
+  /**
+   * Writes the payload to disk as the next block of task 0, with {@code mirrorId} as the query and
+   * attempt identifier. Fails with DISK_FULL if temporary files exceed the worker's free space.
+   */
+  public record MirrorResultChunk(long mirrorId) implements Request<Void> {}
+
   /** Stops an attempt, drops its output, and replies once its memory is free. */
   public record AbortAttempt(long queryId, long attemptId) implements Request<Void> {}
 

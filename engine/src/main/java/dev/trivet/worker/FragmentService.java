@@ -26,6 +26,7 @@ import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.MirrorBlock;
+import dev.trivet.node.QueryMessages.MirrorResultChunk;
 import dev.trivet.node.QueryMessages.Overflowed;
 import dev.trivet.node.QueryMessages.Preempted;
 import dev.trivet.node.QueryMessages.RaiseThreshold;
@@ -89,6 +90,7 @@ public final class FragmentService implements AutoCloseable {
         LoadOutput.class,
         request -> new OutputLoader(this, request).loadRows(queries.get(request.queryId())));
     transport.registerWithPayload(MirrorBlock.class, this::mirrorBlock);
+    transport.registerWithPayload(MirrorResultChunk.class, this::mirrorResultChunk);
     transport.registerWithPayload(AbortAttempt.class, this::abortAttempt);
     transport.registerWithPayload(DemoteQuery.class, this::demoteQuery);
     transport.registerOnEventLoop(
@@ -195,6 +197,21 @@ public final class FragmentService implements AutoCloseable {
     query
         .openOutput(request.attemptId(), request.task(), request.residentFraction())
         .append(call.payload(), call.account());
+    return Reply.ofPayload(Reply.NO_PAYLOAD);
+  }
+
+  /** Flushes each chunk, so that a mirror holds no write buffer while its cursor is open. */
+  private Reply<Void> mirrorResultChunk(Call<MirrorResultChunk> call) {
+    long freeBytes = disks.stream().mapToLong(Disk::getFreeBytes).sum();
+    if (freeBytes < space.getUsedBytes() + call.payload().length) {
+      throw new TrivetException(
+          SqlState.DISK_FULL,
+          "%s has only %d free bytes".formatted(transport.getNodeId(), freeBytes));
+    }
+    long mirrorId = call.request().mirrorId();
+    BlockStore store = queries.open(mirrorId, call.sourceNodeId()).openOutput(mirrorId, 0, 0);
+    store.append(call.payload(), call.account());
+    store.flush();
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
 

@@ -14,7 +14,6 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Link;
 import dev.trivet.io.NetworkFault;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -309,29 +308,30 @@ class QueryRecoveryTest extends ClusterFixture {
   /** The client already has rows, so the query cannot be repeated. */
   @Test
   void corruptResultSpoolFailsTheStatement() {
-    assertThatThrownBy(this::readCorruptResultSpool)
+    assertThatThrownBy(() -> readCorruptResultSpool(false))
         .isInstanceOfSatisfying(
             SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("58030"))
         .hasMessageContainingAll("wrong checksum", "temporary file");
   }
 
   @Test
-  void resultIsCompleteOnceItsFirstRowIsSent() {
-    ExpectedFailure.assertBugShows(93, "wrong checksum", this::readCorruptResultSpool);
+  void resultIsCompleteOnceItsFirstRowIsSent() throws SQLException {
+    readCorruptResultSpool(true);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"INVERT_BYTE", "ZERO_SECTOR", "MISDIRECT_SECTOR"})
   void damagedSectorOfAResultSpoolIsRestored(FileCorruption corruption) throws SQLException {
-    readResultSpool(corruption, 1);
+    readResultSpool(corruption, 1, false);
   }
 
   /** Damages more sectors than the parity can restore. */
-  private void readCorruptResultSpool() throws SQLException {
-    readResultSpool(FileCorruption.ZERO_SECTOR, 50);
+  private void readCorruptResultSpool(boolean keepsMirror) throws SQLException {
+    readResultSpool(FileCorruption.ZERO_SECTOR, 50, keepsMirror);
   }
 
-  private void readResultSpool(FileCorruption corruption, int corruptionCount) throws SQLException {
+  private void readResultSpool(FileCorruption corruption, int corruptionCount, boolean keepsMirror)
+      throws SQLException {
     startCluster(1, 1);
     try (Connection connection = cluster.connect();
         Statement statement = connection.createStatement()) {
@@ -343,6 +343,9 @@ class QueryRecoveryTest extends ClusterFixture {
       assertThat(files).as("the spool's data file and parity file").hasSize(2);
       Path dataFile = files.getFirst();
       assertThat(dataFile.toFile().length()).isGreaterThan(files.getLast().toFile().length());
+      if (!keepsMirror) {
+        cluster.killNode("worker-0");
+      }
       Random random = new Random(0);
       for (int index = 0; index < corruptionCount; index++) {
         assertThat(corruption.corruptFile(dataFile, random)).isTrue();

@@ -100,7 +100,7 @@ final class DistributedQuery {
   private QueryResult runUntilSuccess() {
     while (true) {
       OptimizedPlan plan = execution.getPlan();
-      ResultSpool spool = new ResultSpool(plan.plan(), runner.space, runner.memoryPool);
+      ResultSpool spool = new ResultSpool(plan.plan(), runner, request);
       RunOutcome outcome = runFragments(spool);
       if (!(outcome instanceof RunOutcome.Succeeded)) {
         spool.close();

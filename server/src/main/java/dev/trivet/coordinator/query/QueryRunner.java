@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /** Plans and runs a coordinator's queries. Interrupting the calling thread cancels one. */
 public final class QueryRunner {
@@ -51,8 +52,12 @@ public final class QueryRunner {
 
   final Map<Long, AttemptRunner> runningAttempts = new ConcurrentHashMap<>();
   final Map<Long, RangeReports> runningRanges = new ConcurrentHashMap<>();
+  final Semaphore mirrorChunkPermits = new Semaphore(ResultMirror.MAX_PENDING_CHUNK_COUNT, true);
+
+  /** The queries and result mirrors for which workers keep their state. */
+  final Set<Long> runningQueryIds = ConcurrentHashMap.newKeySet();
+
   private final SecureRandom random = new SecureRandom();
-  private final Set<Long> runningQueryIds = ConcurrentHashMap.newKeySet();
 
   /** Creates a runner that spools large results on {@code disk}. */
   public QueryRunner(

@@ -3,23 +3,29 @@ package dev.trivet.coordinator.query;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.BlockDecoder;
 import dev.trivet.execution.BlockEncoder;
-import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.ParityBlockStore;
-import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.sort.LimitSink;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Holds the last fragment's rows, in result order: in memory if small, else on disk. */
+/**
+ * Holds the last fragment's rows, in result order: in memory if small, else on disk and in a
+ * mirror.
+ */
 final class ResultSpool implements AutoCloseable {
   private static final long RESIDENT_BYTES = 4 << 20;
 
@@ -27,22 +33,30 @@ final class ResultSpool implements AutoCloseable {
   private final List<Column> fragmentColumns;
   private final int[] resultIndexes;
   private final ParityBlockStore store;
+  private final @Nullable ResultMirror mirror;
   private final LongAdder rowCount = new LongAdder();
   private final LongAccumulator readerBytes = new LongAccumulator(Math::max, 0);
 
   /** Whether the blocks have all of the fragment's columns, and not just the client's. */
   private boolean hasCopiedBlocks;
 
-  ResultSpool(QueryPlan plan, TemporarySpace space, MemoryPool memoryPool) {
+  /** The blocks before the first file block, which are not mirrored. */
+  private int residentPrefixCount;
+
+  ResultSpool(QueryPlan plan, QueryRunner runner, QueryRequest request) {
     this.plan = plan;
     fragmentColumns = plan.fragments().getLast().root().outputs();
     resultIndexes = Column.findIndexes(plan.resultColumns(), fragmentColumns);
-    store = new ParityBlockStore(space, memoryPool.createGrant(RESIDENT_BYTES), new IoAccount());
+    store =
+        new ParityBlockStore(
+            runner.space, runner.memoryPool.createGrant(RESIDENT_BYTES), new IoAccount());
+    // A load is atomic, so an unreadable spool cannot leave a part of it.
+    mirror = request.load() == null ? new ResultMirror(runner) : null;
   }
 
   /** Returns the sink for all rows, which applies the result's offset and limit. */
   BatchSink openSink() {
-    return new LimitSink(plan.offset(), plan.limit(), openEncoder(store::appendBlock));
+    return new LimitSink(plan.offset(), plan.limit(), openEncoder(this::appendBlock));
   }
 
   /** Encodes a part of the result on any thread, and returns the step that appends it. */
@@ -52,7 +66,7 @@ final class ResultSpool implements AutoCloseable {
     batches.forEach(encoder::accept);
     encoder.finish();
     return () -> {
-      blocks.forEach(store::appendBlock);
+      blocks.forEach(this::appendBlock);
       return true;
     };
   }
@@ -63,13 +77,16 @@ final class ResultSpool implements AutoCloseable {
     rowCount.add(totalRowCount);
     return block -> {
       readerBytes.accumulate(BlockEncoder.getMaxReaderBytes(block));
-      store.appendBlock(block);
+      appendBlock(block);
     };
   }
 
   /** Waits for all writes, so that a disk's error ends the query before the client has any row. */
   void flushBlocks() {
     store.finishWrites();
+    if (mirror != null) {
+      mirror.finishWrites();
+    }
   }
 
   long getRowCount() {
@@ -93,12 +110,47 @@ final class ResultSpool implements AutoCloseable {
 
   @Override
   public void close() {
+    if (mirror != null) {
+      mirror.close();
+    }
     store.close();
+  }
+
+  private void appendBlock(byte[] block) {
+    store.appendBlock(block);
+    if (!store.hasFileBlocks()) {
+      residentPrefixCount++;
+    } else if (mirror != null) {
+      mirror.appendBlock(block);
+    }
+  }
+
+  private CompletableFuture<byte[]> readBlockAsync(int index) {
+    return store
+        .readBlockAsync(index)
+        .exceptionallyCompose(
+            cause ->
+                Futures.supplyAsync(() -> readMirroredBlock(index, TrivetException.from(cause))));
+  }
+
+  private byte[] readMirroredBlock(int index, TrivetException storeError) {
+    if (mirror == null || !mirror.isReadable() || index < residentPrefixCount) {
+      throw storeError;
+    }
+    try {
+      return mirror.readBlock(index - residentPrefixCount);
+    } catch (TrivetException e) {
+      throw new TrivetException(
+          SqlState.IO_ERROR,
+          "%s; the result's mirror is unreadable too: %s"
+              .formatted(storeError.getMessage(), e.getMessage()),
+          e);
+    }
   }
 
   private BatchReader openDecoder(List<Column> columns) {
     return new BlockDecoder(
-        Column.getTypes(columns), store.getBlockCount(), 1, store::readBlockAsync);
+        Column.getTypes(columns), store.getBlockCount(), 1, this::readBlockAsync);
   }
 
   private BatchSink openEncoder(Consumer<byte[]> consumer) {
