@@ -46,6 +46,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final WorkerDescription description;
   private final RateService rateService;
   private final HistoryFile historyFile;
+  private final MountGuard mountGuard;
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
   private final Map<String, Long> absenceIdsByCoordinator = new ConcurrentHashMap<>();
   private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
@@ -66,11 +67,13 @@ public final class MembershipAgent implements AutoCloseable {
       Node node,
       RateService rateService,
       HistoryFile historyFile,
+      MountGuard mountGuard,
       RoundFence fence,
       ExchangeService exchanges) {
     this.node = node;
     this.rateService = rateService;
     this.historyFile = historyFile;
+    this.mountGuard = mountGuard;
     transport = node.getTransport();
     NodeConfig config = node.getConfig();
     description =
@@ -120,6 +123,9 @@ public final class MembershipAgent implements AutoCloseable {
   }
 
   private void sendHeartbeats() {
+    if (!mountGuard.pollMounts()) {
+      return;
+    }
     if (watchdog.advanceTick()) {
       LOG.error("omitting a heartbeat, because no carrier thread accepts new work");
       return;

@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -44,6 +45,7 @@ public final class Node implements AutoCloseable {
   private final Deque<AutoCloseable> services = new ArrayDeque<>();
   private final List<Disk> disks;
   private final Transport transport;
+  private final CompletableFuture<Void> restartRequest = new CompletableFuture<>();
   private volatile Runnable drainAction = () -> {};
 
   private Node(NodeConfig config) {
@@ -134,6 +136,13 @@ public final class Node implements AutoCloseable {
   /** Sets what {@link #shutDown} runs first, to let clients finish their work. */
   public void setDrainAction(Runnable action) {
     drainAction = action;
+  }
+
+  /**
+   * A service completes the result to have {@link NodeProcess} close the node and start it anew.
+   */
+  public CompletableFuture<Void> getRestartRequest() {
+    return restartRequest;
   }
 
   /** Closes the node gracefully. */

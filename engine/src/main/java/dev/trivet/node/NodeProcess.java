@@ -4,7 +4,6 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeConfig.CoordinatorOptions;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,13 +23,23 @@ public final class NodeProcess {
       exitWithError("expected one argument, the path of the node's TOML file");
     }
     try {
-      Node node = starter.apply(NodeConfig.read(Path.of(arguments[0])));
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(node), "shutdown"));
-      logStart(node);
+      NodeConfig config = NodeConfig.read(Path.of(arguments[0]));
+      while (true) {
+        runUntilRestart(starter.apply(config));
+      }
     } catch (TrivetException e) {
       exitWithError(e.getMessage());
     }
-    Futures.await(new CompletableFuture<Void>());
+  }
+
+  private static void runUntilRestart(Node node) {
+    Thread shutdownHook = new Thread(() -> stopNode(node), "shutdown");
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    logStart(node);
+    Futures.await(node.getRestartRequest());
+    LOG.info("restarting the node");
+    node.close();
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }
 
   private static void logStart(Node node) {

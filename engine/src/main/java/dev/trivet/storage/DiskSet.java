@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ final class DiskSet {
   private final Sizing sizing;
   private final RecentFailures<Disk> failedDisks = new RecentFailures<>();
   private final AtomicInteger rotation = new AtomicInteger();
+  private volatile Predicate<Disk> isAbsent = _ -> false;
 
   DiskSet(List<Disk> disks, Sizing sizing) {
     if (disks.isEmpty()) {
@@ -29,6 +31,10 @@ final class DiskSet {
     }
     this.disks = disks;
     this.sizing = sizing;
+  }
+
+  void setAbsenceCheck(Predicate<Disk> isAbsent) {
+    this.isAbsent = isAbsent;
   }
 
   static boolean isDiskFailure(TrivetException error) {
@@ -61,10 +67,11 @@ final class DiskSet {
     return listUsableDisks().stream().mapToLong(Disk::getFreeBytes).sum();
   }
 
-  /** Returns the disks without a recent failure, or all if each has one. */
+  /** Returns the mounted disks without a recent failure, or all of them if each has one. */
   private List<Disk> listUsableDisks() {
-    List<Disk> usable = disks.stream().filter(disk -> !failedDisks.contains(disk)).toList();
-    return usable.isEmpty() ? disks : usable;
+    List<Disk> mounted = disks.stream().filter(isAbsent.negate()).toList();
+    List<Disk> usable = mounted.stream().filter(disk -> !failedDisks.contains(disk)).toList();
+    return usable.isEmpty() ? mounted : usable;
   }
 
   List<Disk> getDisks() {
@@ -77,6 +84,9 @@ final class DiskSet {
    */
   <T> T writeWithFailover(Function<List<Disk>, T> writer) {
     List<Disk> targets = new ArrayList<>(listUsableDisks());
+    if (targets.isEmpty()) {
+      throw new TrivetException(SqlState.IO_ERROR, "none of the worker's disks is mounted");
+    }
     Collections.rotate(targets, rotation.getAndIncrement());
     while (true) {
       long startNanos = RecentFailures.getNanoTime();

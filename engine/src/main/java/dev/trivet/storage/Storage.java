@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -168,6 +169,11 @@ public final class Storage implements AutoCloseable {
     return filterLists.stream()
         .<BatchReader>map(filters -> new TableScan(request, filters, morsels, counters))
         .toList();
+  }
+
+  /** Keeps new data files and staged rows off the disks that satisfy {@code isAbsent}. */
+  public void setAbsenceCheck(Predicate<Disk> isAbsent) {
+    diskSet.setAbsenceCheck(isAbsent);
   }
 
   public RoundFence getRoundFence() {

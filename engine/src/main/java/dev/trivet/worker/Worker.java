@@ -9,6 +9,7 @@ import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
 import dev.trivet.node.MembershipAgent;
+import dev.trivet.node.MountGuard;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.GetWorkerUsage;
@@ -18,6 +19,7 @@ import dev.trivet.node.OomKillMonitor;
 import dev.trivet.node.RateService;
 import dev.trivet.storage.BufferCache;
 import dev.trivet.storage.Storage;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ public final class Worker implements AutoCloseable {
   private final Storage storage;
   private final FragmentService fragments;
 
-  private Worker(Node node, @Nullable NodeRates fixedRates) {
+  private Worker(Node node, @Nullable NodeRates fixedRates, Path mountTableFile) {
     this.node = node;
     NodeConfig config = node.getConfig();
     Transport transport = node.getTransport();
@@ -53,6 +55,8 @@ public final class Worker implements AutoCloseable {
                 cache,
                 cpu,
                 /* needsAdmission= */ true));
+    MountGuard mountGuard = new MountGuard(node, mountTableFile);
+    storage.setAbsenceCheck(mountGuard::isDiskAbsent);
     ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
     fragments =
         node.addService(
@@ -77,13 +81,15 @@ public final class Worker implements AutoCloseable {
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(
         new MembershipAgent(
-            node, rates, storage.getHistoryFile(), storage.getRoundFence(), exchanges));
+            node, rates, storage.getHistoryFile(), mountGuard, storage.getRoundFence(), exchanges));
   }
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */
   public static void main(String[] arguments) {
     NodeProcess.runNode(
-        arguments, config -> start(config, null, OomKillMonitor::startMonitor).node);
+        arguments,
+        config ->
+            start(config, null, MountGuard.SYSTEM_MOUNT_TABLE, OomKillMonitor::startMonitor).node);
   }
 
   /**
@@ -92,11 +98,20 @@ public final class Worker implements AutoCloseable {
    * @param fixedRates rates to report in place of a calibration, or null to measure them
    */
   public static Worker start(NodeConfig config, @Nullable NodeRates fixedRates) {
-    return start(config, fixedRates, _ -> {});
+    return start(config, fixedRates, MountGuard.SYSTEM_MOUNT_TABLE);
+  }
+
+  /** Like the other {@code start}, with {@code mountTableFile} in place of the system's table. */
+  public static Worker start(
+      NodeConfig config, @Nullable NodeRates fixedRates, Path mountTableFile) {
+    return start(config, fixedRates, mountTableFile, _ -> {});
   }
 
   private static Worker start(
-      NodeConfig config, @Nullable NodeRates fixedRates, Consumer<Node> startProcessServices) {
+      NodeConfig config,
+      @Nullable NodeRates fixedRates,
+      Path mountTableFile,
+      Consumer<Node> startProcessServices) {
     if (config.coordinatorOptions() != null) {
       throw new TrivetException(
           SqlState.CONFIG_FILE_ERROR,
@@ -107,7 +122,7 @@ public final class Worker implements AutoCloseable {
         config,
         node -> {
           startProcessServices.accept(node);
-          return new Worker(node, fixedRates);
+          return new Worker(node, fixedRates, mountTableFile);
         });
   }
 

@@ -54,7 +54,9 @@ public final class Coordinator implements AutoCloseable {
     Transport transport = node.getTransport();
     String adminPassword = Node.readPassword(options.adminPasswordFile());
     membership =
-        node.addService(new MembershipService(transport, config.timing(), options.workerCount()))
+        node.addService(
+                new MembershipService(
+                    transport, node.getDisks().getFirst(), config.timing(), options.workerCount()))
             .getMembership();
     stalls =
         node.addService(new StallDetector(transport, membership, config.timing().failureTimeout()));

@@ -6,6 +6,7 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.io.NodeRates;
+import dev.trivet.node.MountGuard;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
@@ -57,6 +58,7 @@ public final class InProcessCluster implements AutoCloseable {
   private final Map<String, Worker> workers = new ConcurrentSkipListMap<>();
   private final Map<String, Coordinator> coordinators = new ConcurrentSkipListMap<>();
   private final Map<String, NetworkFault> faults = new ConcurrentSkipListMap<>();
+  private Path mountTableFile = MountGuard.SYSTEM_MOUNT_TABLE;
 
   private volatile int workerCount;
 
@@ -180,11 +182,16 @@ public final class InProcessCluster implements AutoCloseable {
     return DriverManager.getConnection(getJdbcUrl(List.of(coordinatorId)));
   }
 
+  /** Has the workers that start from now on read their mount points from {@code file}. */
+  synchronized void setMountTableFile(Path file) {
+    mountTableFile = file;
+  }
+
   /** Starts a stopped node, and returns without waiting for it to catch up. */
   public synchronized void startNode(String nodeId) {
     NodeConfig config = getConfig(nodeId);
     if (config.coordinatorOptions() == null) {
-      workers.put(nodeId, Worker.start(config, getNominalRates(config)));
+      workers.put(nodeId, Worker.start(config, getNominalRates(config), mountTableFile));
     } else {
       coordinators.put(nodeId, Coordinator.start(config));
     }

@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.membership;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Sizing;
@@ -8,6 +9,7 @@ import dev.trivet.io.Transport;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
+import dev.trivet.node.NodeMessages.CheckMounts;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.MeasureRates;
 import dev.trivet.node.NodeMessages.Ping;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Drives the {@link HeartbeatMonitor}, and admits workers: addresses first, then calibration. */
+/** Drives the {@link HeartbeatMonitor}, and admits workers: addresses, mounts, calibration. */
 public final class MembershipService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
   private static final Duration CALIBRATION_TIMEOUT = Duration.ofSeconds(60);
@@ -42,6 +44,7 @@ public final class MembershipService implements AutoCloseable {
   private final NodeConfig.Timing timing;
   private final int workerCount;
   private final HeartbeatMonitor monitor;
+  private final WorkerMountsFile mountsFile;
   private final PeriodicTask ticks;
   private final PeriodicTask admissions;
   private final Set<WorkerDescription> calibrating = ConcurrentHashMap.newKeySet();
@@ -51,10 +54,12 @@ public final class MembershipService implements AutoCloseable {
   private volatile boolean closed;
 
   /** Starts accepting heartbeats from a cluster of {@code workerCount} workers. */
-  public MembershipService(Transport transport, NodeConfig.Timing timing, int workerCount) {
+  public MembershipService(
+      Transport transport, Disk disk, NodeConfig.Timing timing, int workerCount) {
     this.transport = transport;
     this.timing = timing;
     this.workerCount = workerCount;
+    mountsFile = new WorkerMountsFile(disk);
     ticks = new PeriodicTask("failure-detector", timing.heartbeatInterval(), this::advanceTick);
     admissions = new PeriodicTask("admission", timing.heartbeatInterval(), this::admitWorkers);
     monitor =
@@ -148,10 +153,15 @@ public final class MembershipService implements AutoCloseable {
   /** Each worker probes its link against the next one, so no link carries two probes. */
   private CompletableFuture<Void> calibrateWorker(
       WorkerDescription worker, List<WorkerDescription> workers, boolean repeat) {
+    String nodeId = worker.address().nodeId();
     WorkerDescription peer = workers.get((workers.indexOf(worker) + 1) % workers.size());
     CompletableFuture<NodeRates> rates =
-        transport.call(
-            worker.address().nodeId(), new CalibrateWorker(peer.address().nodeId(), repeat));
+        transport
+            .call(nodeId, new CheckMounts(mountsFile.getMounts(nodeId)))
+            .thenAcceptAsync(
+                mounts -> mountsFile.recordMounts(nodeId, mounts), Thread::startVirtualThread)
+            .thenCompose(
+                _ -> transport.call(nodeId, new CalibrateWorker(peer.address().nodeId(), repeat)));
     return rates
         .orTimeout(CALIBRATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .whenComplete((_, error) -> logFailure(worker, error))
