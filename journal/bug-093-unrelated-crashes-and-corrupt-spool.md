@@ -9,7 +9,7 @@ only one node was down at a time.
 
 **Cause.** `CrashCounter` keeps a statement that crashes workers from taking down the cluster, and stopped at two crashes.
 
-**Fix.** The limit is still two crashes, but an exit stops counting once the worker's next process reports that its cause was
+**Fix.** The limit stayed at two crashes, but an exit stops counting once the worker's next process reports that its cause was
 external. The evidence is `CrashMarker`, a file that the JVM creates on an `OutOfMemoryError` or a fatal error. The kernel's
 out-of-memory killer leaves none, so `OomKillMonitor` compares its count in `/proc/vmstat` with the one that the last process saved.
 Exits count once for each run that they end, and the coordinator now pings the run's workers to assign each exit to its run.
@@ -18,21 +18,28 @@ Exits count once for each run that they end, and the coordinator now pings the r
 and still failed after eight unrelated ones. `-XX:+CrashOnOutOfMemoryError` would need no shell command, but changes the log line
 that scripts search for.
 
-**What remains.** The marker does not name a statement: the thread whose allocation fails need not be the one that filled the heap.
-So a statement that runs beside two such crashes gets 58000 too, as at 259d100. A worker that has not returned has given no
-evidence, and counts. If its report decides, because one crash is confirmed, the statement waits up to 15 s for it
-(`QueryRestartTest.queryOutlastsOneCrashAndAKillOfAWorkerThatReturns`, which fails without the wait).
+**Second fix.** The marker does not name a statement: the thread whose allocation fails need not be the one that filled the heap. And a worker
+that has not returned has given no evidence. So two exits now stop a query only if it was the only one and a crash is confirmed. Any other query that sees two
+is a suspect, and takes a lock that the leader grants with its admissions. An exit under that lock stops its holder. Before each decision, the query waits up to 15 s
+for the workers (`QueryRestartTest.queryOutlastsOneCrashAndAKillOfAWorkerThatReturns` fails without the wait).
 
-Without evidence about statements, only running them apart tells the cause from the others. Both ways were rejected without a trial. After the second
-crash, it lets the cause end a third worker. After the first exit, it makes short queries wait for long ones after every `kill -9`, where a restart
-without delay is promised.
+**Its cost.** A query that does crash workers can end three instead of two, if others run or no worker returns. With a supervisor, the first two
+are back by then. A short suspect can wait for a long one. The admission messages have two more fields.
 
-**Cost.** Two files in a worker's first data directory, and a field in the heartbeat. A restart waits for one ping, for at most 1 s.
+**What remains.** Two crashes that a load or compaction causes are attributed to the only running query. A suspect is also blamed for a third kill, or for a crash
+by a query that is not a suspect yet, such as a client's retry. Stopping all other queries for a suspect was rejected without a trial: two kills would
+block the cluster for the length of each suspect. Taking the lock after the first exit would delay restarts after every `kill -9`.
+
+**Cost of the first fix.** Two files in a worker's first data directory, and a field in the heartbeat. A restart waits for one ping, for at most 1 s.
 
 **Test.** `FailureAttributionTest.onlyCrashesOfTwoWorkersEndAQuery` tells a shutdown, a kill and a crash apart. `QueryRestartTest` requires
 the error after exactly two crashes, with the workers' names, and none after twelve kills or three shutdowns. `CrashMarkerTest` ends real
 JVMs. The kernel's counter is tested with a file; a real kill by the kernel was not tried. On real processes, a query outlasted four
 SIGKILLs and got 58000 after two SIGSEGVs.
+
+`onlyTheQueryThatCrashesWorkersFails` and `queryOutlastsTwoKillsOfWorkersThatStayDown` fail without the second fix. The test that required 58000 after two kills
+asserted the bug, and now requires it after exactly three. On real processes, of two queries on different coordinators, one was queued after two SIGSEGVs, and only
+the other failed at the third. A query also outlasted two SIGKILLs of workers that stayed down.
 
 **A crash that was not counted.** The tests' exact counts failed once, and were relaxed for a while on the guess that a peer had reported
 the crash first. Logging showed another cause, in 2 of 280 checks: the coordinator had lost its connection, and then had a new one to the
@@ -65,4 +72,4 @@ gets only rows with valid checksums, and an error in place of a completion.
 `resultIsCompleteOnceItsFirstRowIsSent`, which was an expected failure, and `ResultMirrorTest` cover the mirror. On real processes, zeroing both files under an
 open cursor gave 58030 after 101,000 of 3M rows, and now gives all rows.
 
-`queryOutlastsCrashesThatAnotherStatementCauses` is an expected failure for the remaining limit.
+`queryOutlastsCrashesThatNoQueryCauses` is an expected failure for the remaining limit.

@@ -17,13 +17,19 @@ import java.net.ServerSocket;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -138,10 +144,21 @@ class QueryRestartTest extends ClusterFixture {
   }
 
   @Test
-  void queryEndsOnceTwoWorkersThatCrashedUnderItAreDown() throws SQLException, IOException {
+  void queryEndsOnceThreeWorkersThatExitedUnderItAreDown() throws SQLException, IOException {
     try (SqlClient client = startLoadedCluster(5, 1)) {
       stopEmptyWorkers(cluster::killNode);
-      assertEndsAfterTwoCrashes(client, getEmptyWorkerIds().subList(0, 2));
+      client.assertError(
+          QUERY, "58000", "processes of " + String.join(", ", getEmptyWorkerIds()) + " crashed");
+      assertThat(failedAttemptIds).hasSize(3);
+    }
+  }
+
+  @Test
+  void queryOutlastsTwoKillsOfWorkersThatStayDown() throws SQLException, IOException {
+    try (SqlClient client = startLoadedCluster(4, 1)) {
+      stopEmptyWorkers(cluster::killNode);
+      client.assertRows(QUERY, "1");
+      assertThat(failedAttemptIds).hasSize(2);
     }
   }
 
@@ -219,8 +236,60 @@ class QueryRestartTest extends ClusterFixture {
     }
   }
 
+  /** Both queries are running at each crash, unless one of them waits for the other's end. */
   @Test
-  void queryOutlastsCrashesThatAnotherStatementCauses() throws SQLException {
+  void onlyTheQueryThatCrashesWorkersFails() throws SQLException, InterruptedException {
+    try (SqlClient client = startLoadedCluster(3, 100);
+        SqlClient crashingClient = new SqlClient(cluster.connect())) {
+      crashingClient.execute("SET trivet.node_shares = uniform");
+      BlockingQueue<RunFragment> runs = new LinkedBlockingQueue<>();
+      Map<Long, CompletableFuture<Void>> releases = new ConcurrentHashMap<>();
+      LongFunction<CompletableFuture<Void>> getRelease =
+          queryId -> releases.computeIfAbsent(queryId, _ -> new CompletableFuture<>());
+      Consumer<RunFragment> awaitRelease = run -> Futures.await(getRelease.apply(run.queryId()));
+      Consumer<RunFragment> recordRun = runs::add;
+      intercept("worker-0", RunFragment.class, awaitRelease);
+      intercept("worker-1", RunFragment.class, awaitRelease);
+      intercept("worker-2", RunFragment.class, recordRun.andThen(awaitRelease));
+      CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(QUERY));
+      long otherQueryId = runs.take().queryId();
+      CompletableFuture<Void> failure =
+          CompletableFuture.runAsync(
+              () -> crashingClient.assertError(QUERY, "58000", "crashed while they ran it"),
+              Thread::startVirtualThread);
+      long crashingQueryId = runs.take().queryId();
+
+      crashWorker("worker-0");
+      waitForRuns(
+          runs,
+          run -> !run.layout().taskNodeIds().contains("worker-0"),
+          otherQueryId,
+          crashingQueryId);
+      cluster.startNode("worker-0");
+      cluster.waitUntilReady();
+      intercept("worker-0", RunFragment.class, awaitRelease);
+      runs.clear();
+      crashWorker("worker-1");
+      cluster.startNode("worker-1");
+      // The first attempt under the lock shows that the second crash has ended the earlier ones.
+      long firstHolderId = runs.take().queryId();
+      getRelease.apply(otherQueryId).complete(null);
+      if (firstHolderId != crashingQueryId) {
+        waitForRuns(runs, _ -> true, crashingQueryId);
+      }
+      cluster.waitUntilReady();
+      crashWorker("worker-0");
+      cluster.startNode("worker-0");
+
+      failure.join();
+      assertThat(rows.join()).containsExactly("5050");
+      getRelease.apply(crashingQueryId).complete(null);
+    }
+  }
+
+  /** A crash marker names no cause, so the only running query is taken for it. */
+  @Test
+  void queryOutlastsCrashesThatNoQueryCauses() throws SQLException {
     try (SqlClient client = startLoadedCluster(3, 100)) {
       stopInTurn("worker-0", "worker-1", this::crashWorker);
       ExpectedFailure.assertBugShows(93, "crashed while they ran it", () -> client.execute(QUERY));
@@ -264,6 +333,18 @@ class QueryRestartTest extends ClusterFixture {
         && (index == firstIndex || index == firstIndex + 1)
         && failedAttemptIds.add(run.attemptId())) {
       throw createError(SqlState.CONNECTION_FAILURE);
+    }
+  }
+
+  private static void waitForRuns(
+      BlockingQueue<RunFragment> runs, Predicate<RunFragment> condition, Long... queryIds)
+      throws InterruptedException {
+    Set<Long> pendingIds = new HashSet<>(List.of(queryIds));
+    while (!pendingIds.isEmpty()) {
+      RunFragment run = runs.take();
+      if (condition.test(run)) {
+        pendingIds.remove(run.queryId());
+      }
     }
   }
 

@@ -9,12 +9,24 @@ import org.jspecify.annotations.Nullable;
 final class AdmissionMessages {
   private AdmissionMessages() {}
 
+  /** A query's relation to the cluster-wide lock that serializes suspects of worker crashes. */
+  enum SuspectLock {
+    NONE,
+    REQUESTED,
+    HELD
+  }
+
   /**
    * A queued or running query.
    *
    * @param rank null while the query is queued
    */
-  record Claim(long queryId, Demand demand, double ageSeconds, @Nullable Double rank) {}
+  record Claim(
+      long queryId,
+      Demand demand,
+      double ageSeconds,
+      @Nullable Double rank,
+      SuspectLock suspectLock) {}
 
   /**
    * All queries of one coordinator. Calls are not ordered, so a report has a sequence number.
@@ -29,8 +41,13 @@ final class AdmissionMessages {
       List<Claim> claims)
       implements Request<Grants> {}
 
-  /** The ranks of the reporting coordinator's admitted queries, by query identifier. */
-  record Grants(Map<Long, Double> ranks) {}
+  /**
+   * The ranks of the reporting coordinator's admitted queries, by query identifier.
+   *
+   * @param lockHolderIds the queries that hold the {@link SuspectLock}; several only after a
+   *     partition
+   */
+  record Grants(Map<Long, Double> ranks, List<Long> lockHolderIds) {}
 
   /** Asks a coordinator to report at once, because the leader has new grants for it. */
   record RequestReport() implements Request<Boolean> {}

@@ -6,6 +6,7 @@ import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
 import dev.trivet.coordinator.admission.AdmissionMessages.Grants;
 import dev.trivet.coordinator.admission.AdmissionMessages.Report;
 import dev.trivet.coordinator.admission.AdmissionMessages.RequestReport;
+import dev.trivet.coordinator.admission.AdmissionMessages.SuspectLock;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Priority;
@@ -38,7 +39,9 @@ public final class AdmissionService implements AutoCloseable {
     private final Consumer<Priority> priorityListener;
     private final long arrivalNanos = clock.getNanoTime();
     private final CompletableFuture<Void> admission = new CompletableFuture<>();
+    private final CompletableFuture<Void> lockGrant = new CompletableFuture<>();
     private volatile @Nullable Double rank;
+    private volatile SuspectLock suspectLock = SuspectLock.NONE;
 
     private Ticket(long queryId, Demand demand, Consumer<Priority> priorityListener) {
       this.queryId = queryId;
@@ -51,10 +54,24 @@ public final class AdmissionService implements AutoCloseable {
       Futures.await(admission);
     }
 
+    /**
+     * Waits until no other suspect of worker crashes runs. The query holds the lock until it ends.
+     */
+    public void acquireSuspectLock() {
+      suspectLock = SuspectLock.REQUESTED;
+      reports.trigger();
+      Futures.await(lockGrant);
+    }
+
     @Override
     public void close() {
       tickets.remove(queryId);
       reports.trigger();
+    }
+
+    private void applyLockGrant() {
+      suspectLock = SuspectLock.HELD;
+      lockGrant.complete(null);
     }
 
     private void applyGrant(double newRank) {
@@ -137,6 +154,11 @@ public final class AdmissionService implements AutoCloseable {
     return table.getLoad();
   }
 
+  /** Returns whether the latest reports list a running query besides {@code queryId}. */
+  public synchronized boolean hasOtherRunningQueries(long queryId) {
+    return table.hasOtherRunningQueries(queryId);
+  }
+
   @Override
   public void close() {
     reports.close();
@@ -167,11 +189,18 @@ public final class AdmissionService implements AutoCloseable {
         .forEach(
             (queryId, rank) ->
                 Optional.ofNullable(tickets.get(queryId)).ifPresent(t -> t.applyGrant(rank)));
+    for (long queryId : grants.lockHolderIds()) {
+      Optional.ofNullable(tickets.get(queryId)).ifPresent(Ticket::applyLockGrant);
+    }
   }
 
   private Claim createClaim(Ticket ticket) {
     return new Claim(
-        ticket.queryId, ticket.demand, clock.getSecondsSince(ticket.arrivalNanos), ticket.rank);
+        ticket.queryId,
+        ticket.demand,
+        clock.getSecondsSince(ticket.arrivalNanos),
+        ticket.rank,
+        ticket.suspectLock);
   }
 
   private @Nullable Grants awaitGrants(CompletableFuture<Grants> reply) {
@@ -187,11 +216,15 @@ public final class AdmissionService implements AutoCloseable {
     double timeoutSeconds = LEADERLESS_TIMEOUT_FACTOR * toSeconds(timing.failureTimeout());
     for (Ticket ticket : tickets.values()) {
       if (clock.getSecondsSince(Math.max(lastGrantsNanos, ticket.arrivalNanos)) > timeoutSeconds) {
-        ticket.admission.completeExceptionally(
+        TrivetException error =
             new TrivetException(
                 SqlState.CANNOT_CONNECT_NOW,
                 "cannot admit the query: no leading coordinator has replied for %.0f s"
-                    .formatted(timeoutSeconds)));
+                    .formatted(timeoutSeconds));
+        ticket.admission.completeExceptionally(error);
+        if (ticket.suspectLock == SuspectLock.REQUESTED) {
+          ticket.lockGrant.completeExceptionally(error);
+        }
       }
     }
   }

@@ -7,12 +7,14 @@ import static java.util.stream.Collectors.toMap;
 import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
 import dev.trivet.coordinator.admission.AdmissionMessages.Grants;
 import dev.trivet.coordinator.admission.AdmissionMessages.Report;
+import dev.trivet.coordinator.admission.AdmissionMessages.SuspectLock;
 import dev.trivet.optimizer.cost.Work;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -50,6 +52,7 @@ final class AdmissionTable {
     double servedSeconds;
     double runningSeconds;
     boolean isAdmitted;
+    SuspectLock suspectLock = SuspectLock.NONE;
 
     /** Only ever increases, so a worker can order the values that it receives. */
     double rank = Double.NEGATIVE_INFINITY;
@@ -123,6 +126,9 @@ final class AdmissionTable {
       // A grant whose reply was lost stays valid only while this coordinator leads.
       entry.isAdmitted =
           claim.rank() != null || (entry.isAdmitted && localId.equals(report.leaderId()));
+      if (entry.suspectLock != SuspectLock.HELD || !localId.equals(report.leaderId())) {
+        entry.suspectLock = claim.suspectLock();
+      }
       entry.rank = claim.rank() == null ? entry.rank : Math.max(entry.rank, claim.rank());
       entries.put(claim.queryId(), entry);
     }
@@ -157,6 +163,7 @@ final class AdmissionTable {
         .values()
         .forEach(queue -> changedIds.addAll(admitQueries(queue)));
     changedIds.addAll(assignRanks(ordered.stream().filter(entry -> entry.isAdmitted).toList()));
+    grantSuspectLock(ordered).ifPresent(changedIds::add);
     return changedIds;
   }
 
@@ -164,7 +171,12 @@ final class AdmissionTable {
     return new Grants(
         streamRunningEntries()
             .filter(entry -> entry.coordinatorId.equals(coordinatorId))
-            .collect(toMap(entry -> entry.queryId, entry -> entry.rank)));
+            .collect(toMap(entry -> entry.queryId, entry -> entry.rank)),
+        listLockHolderIds());
+  }
+
+  boolean hasOtherRunningQueries(long queryId) {
+    return streamRunningEntries().anyMatch(entry -> entry.queryId != queryId);
   }
 
   int countRemoteQueuedQueries() {
@@ -201,6 +213,24 @@ final class AdmissionTable {
       aheadCount++;
     }
     return changedIds;
+  }
+
+  /** Returns the coordinator of the new holder, if the lock was free and requested. */
+  private Optional<String> grantSuspectLock(List<Entry> ordered) {
+    for (Entry entry : ordered) {
+      if (entry.suspectLock == SuspectLock.REQUESTED && listLockHolderIds().isEmpty()) {
+        entry.suspectLock = SuspectLock.HELD;
+        return Optional.of(entry.coordinatorId);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<Long> listLockHolderIds() {
+    return streamEntries()
+        .filter(entry -> entry.suspectLock == SuspectLock.HELD)
+        .map(entry -> entry.queryId)
+        .toList();
   }
 
   private boolean canAdmit(Demand demand, int aheadCount) {

@@ -16,6 +16,9 @@ import java.util.function.Predicate;
 /**
  * Stops the restarts of a query that may be what ends the workers' processes. An exit without a
  * shutdown request counts, until the worker's next process reports that its cause was external.
+ *
+ * <p>Two exits stop a query only if no other query ran, and one is a confirmed crash. Otherwise it
+ * is a suspect. Suspects run one at a time, and the next exit stops the one that runs.
  */
 final class CrashCounter {
   /** Workers that fail together, as with their host, cost a query only one run. */
@@ -35,8 +38,12 @@ final class CrashCounter {
     CONFIRMED
   }
 
+  /** A run that a node's failure has ended. */
+  private record FailedRun(
+      int index, long endNanos, boolean isOnlyQuery, boolean holdsSuspectLock) {}
+
   /** The possible end of a process that was running the query. */
-  private record Crash(WorkerStatus worker, int runIndex, Evidence evidence) {
+  private record Crash(WorkerStatus worker, FailedRun run, Evidence evidence) {
     boolean isConfirmed() {
       return evidence == Evidence.CONFIRMED;
     }
@@ -51,6 +58,7 @@ final class CrashCounter {
   private final List<WorkerStatus> suspects = new ArrayList<>();
   private final List<Crash> crashes = new ArrayList<>();
   private int runCount;
+  private boolean holdsSuspectLock;
 
   CrashCounter(QueryRunner runner) {
     this.runner = runner;
@@ -60,8 +68,11 @@ final class CrashCounter {
    * Records a run that a node's failure has ended.
    *
    * @param unfinishedWorkers those that have not reported the end of their part of the run
+   * @param isOnlyQuery whether no other query was running in the cluster
    */
-  void recordFailedRun(List<WorkerStatus> unfinishedWorkers) {
+  void recordFailedRun(List<WorkerStatus> unfinishedWorkers, boolean isOnlyQuery) {
+    FailedRun run =
+        new FailedRun(runCount++, runner.clock.getNanoTime(), isOnlyQuery, holdsSuspectLock);
     for (WorkerStatus worker : unfinishedWorkers) {
       if (seenIncarnations.add(worker.incarnation())) {
         suspects.add(worker);
@@ -73,24 +84,22 @@ final class CrashCounter {
       boolean hasExited = exitedWorkers.contains(worker);
       if (hasExited || runner.diagnoser.isMissing(worker)) {
         suspects.remove(worker);
-        crashes.add(
-            new Crash(worker, runCount, hasExited ? Evidence.EXITED : Evidence.DISCONNECTED));
+        crashes.add(new Crash(worker, run, hasExited ? Evidence.EXITED : Evidence.DISCONNECTED));
       }
     }
-    runCount++;
   }
 
-  /** Throws if no further run is allowed. May first wait for the worker whose report decides. */
+  /**
+   * Throws if no further run is allowed. May first wait for the exited workers: their reports
+   * decide, and a further crash should not find them still down.
+   */
   void checkLimit() {
-    long deadlineNanos = runner.clock.getNanoTime() + RETURN_TIMEOUT.toNanos();
     reviewCrashes();
-    while (countRuns(_ -> true) >= MAX_CRASHED_RUN_COUNT
-        && countRuns(Crash::isConfirmed) == MAX_CRASHED_RUN_COUNT - 1
-        && runner.clock.getNanoTime() - deadlineNanos < 0) {
+    while (mayHaveReachedLimit() && crashes.stream().anyMatch(this::isReturnPending)) {
       runner.clock.sleep(POLL_INTERVAL);
       reviewCrashes();
     }
-    if (countRuns(Crash::hasExited) >= MAX_CRASHED_RUN_COUNT) {
+    if (exceedsLimit()) {
       String nodeIds =
           crashes.stream()
               .filter(Crash::hasExited)
@@ -104,8 +113,50 @@ final class CrashCounter {
     }
   }
 
+  /** Returns whether the query has become a suspect, and does not hold the suspects' lock yet. */
+  boolean needsSuspectLock() {
+    return !holdsSuspectLock && countRuns(Crash::hasExited) >= MAX_CRASHED_RUN_COUNT;
+  }
+
+  /** Records that the query holds the lock. The exits while it waited do not count. */
+  void recordSuspectLock() {
+    holdsSuspectLock = true;
+    suspects.removeIf(runner.diagnoser::isMissing);
+  }
+
+  private boolean exceedsLimit() {
+    long exitedRunCount = countRuns(Crash::hasExited);
+    if (exitedRunCount < MAX_CRASHED_RUN_COUNT) {
+      return false;
+    }
+    boolean isOnlyCandidate =
+        countRuns(crash -> crash.hasExited() && crash.run.isOnlyQuery) >= MAX_CRASHED_RUN_COUNT
+            && countRuns(crash -> crash.isConfirmed() && crash.run.isOnlyQuery) > 0;
+    boolean hasExitUnderLock =
+        exitedRunCount > MAX_CRASHED_RUN_COUNT
+            && countRuns(crash -> crash.hasExited() && crash.run.holdsSuspectLock) > 0;
+    return isOnlyCandidate || hasExitUnderLock || runner.membership.getUpWorkers().size() <= 1;
+  }
+
+  private boolean mayHaveReachedLimit() {
+    return countRuns(Crash::hasExited) >= MAX_CRASHED_RUN_COUNT
+        || (countRuns(_ -> true) >= MAX_CRASHED_RUN_COUNT && countRuns(Crash::isConfirmed) > 0);
+  }
+
+  private boolean isReturnPending(Crash crash) {
+    boolean hasReturned =
+        crash.isConfirmed()
+            && runner
+                .membership
+                .findWorker(crash.worker.getNodeId())
+                .filter(WorkerStatus::isUp)
+                .isPresent();
+    return !hasReturned
+        && runner.clock.getNanoTime() - crash.run.endNanos < RETURN_TIMEOUT.toNanos();
+  }
+
   private long countRuns(Predicate<Crash> isCounted) {
-    return crashes.stream().filter(isCounted).map(Crash::runIndex).distinct().count();
+    return crashes.stream().filter(isCounted).map(Crash::run).distinct().count();
   }
 
   private void reviewCrashes() {
@@ -121,7 +172,7 @@ final class CrashCounter {
     if (current.incarnation() != crash.worker.incarnation()) {
       crashes.remove(crash);
       if (current.followsCrash()) {
-        crashes.add(new Crash(crash.worker, crash.runIndex, Evidence.CONFIRMED));
+        crashes.add(new Crash(crash.worker, crash.run, Evidence.CONFIRMED));
       }
     } else if (runner.diagnoser.isConnected(crash.worker)) {
       // The network refused connections to a process that still runs.

@@ -71,7 +71,7 @@ final class DistributedQuery {
       ticket.awaitAdmission();
       queuedSeconds = runner.clock.getSecondsSince(startNanos) - planningSeconds;
       request.progress().setPhase(Phase.RUNNING);
-      return runUntilSuccess();
+      return runUntilSuccess(ticket);
     } finally {
       execution.endQuery();
     }
@@ -97,7 +97,7 @@ final class DistributedQuery {
         request.options().sharesFairly());
   }
 
-  private QueryResult runUntilSuccess() {
+  private QueryResult runUntilSuccess(AdmissionService.Ticket ticket) {
     while (true) {
       OptimizedPlan plan = execution.getPlan();
       ResultSpool spool = new ResultSpool(plan.plan(), runner, request);
@@ -117,7 +117,7 @@ final class DistributedQuery {
                 execution.replanLargeBroadcast(joinId),
                 "the replicated build side of join " + joinId + " exceeds its limit");
         case RunOutcome.GrantReduced(long grantBytes) -> continueWithGrant(grantBytes);
-        case RunOutcome.NodeFailed(NodeFailure failure) -> handleNodeFailure(failure);
+        case RunOutcome.NodeFailed(NodeFailure failure) -> handleNodeFailure(failure, ticket);
         case RunOutcome.QueryFailed(TrivetException error) -> handleQueryError(error);
       }
     }
@@ -166,7 +166,8 @@ final class DistributedQuery {
         : runner.stalls.addLongStallListener(listener);
   }
 
-  private void handleNodeFailure(NodeFailure failure) {
+  private void handleNodeFailure(NodeFailure failure, AdmissionService.Ticket ticket) {
+    boolean isOnlyQuery = !runner.admission.hasOtherRunningQueries(queryId);
     Optional<Duration> restartDelay = failures.recordFailure(failure, resources.workers());
     if (restartDelay.isEmpty()) {
       runner.diagnoser.awaitConfirmedView();
@@ -176,11 +177,20 @@ final class DistributedQuery {
     selector.recordFailure(failure);
     execution.abortReleasedAttempts(failure.nodeId);
     crashes.recordFailedRun(
-        resources.workers().stream().filter(execution::isUnfinishedOn).toList());
+        resources.workers().stream().filter(execution::isUnfinishedOn).toList(), isOnlyQuery);
     runner.clock.sleep(restartDelay.get());
     // First, because an unavailable table is the more useful error.
     changeWorkers();
     crashes.checkLimit();
+    if (crashes.needsSuspectLock()) {
+      LOG.warn(
+          "query {} has seen two workers exit, and runs apart from other such queries", queryId);
+      request.progress().setPhase(Phase.QUEUED);
+      ticket.acquireSuspectLock();
+      request.progress().setPhase(Phase.RUNNING);
+      crashes.recordSuspectLock();
+      changeWorkers();
+    }
     if (failures.lacksDiskSpace(resources.workers())) {
       throw failure;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
 import dev.trivet.coordinator.admission.AdmissionMessages.Report;
+import dev.trivet.coordinator.admission.AdmissionMessages.SuspectLock;
 import dev.trivet.optimizer.cost.Work;
 import java.util.Arrays;
 import java.util.List;
@@ -114,7 +115,7 @@ class AdmissionTableTest {
     sendReport("a", createClaim(2, 0.6, 1));
     assertThat(listRunningIds("a")).isEmpty();
 
-    sendReport("b", new Claim(1, queued.demand(), 0, 7.0));
+    sendReport("b", new Claim(1, queued.demand(), 0, 7.0, SuspectLock.NONE));
     assertThat(listRunningIds("a")).isEmpty();
     assertThat(listRunningIds("b")).containsExactly(1L);
   }
@@ -136,6 +137,22 @@ class AdmissionTableTest {
     assertThat(listRunningIds("b")).containsExactly(1L);
   }
 
+  @Test
+  void grantsTheSuspectLockToOneQueryOfAllCoordinators() {
+    Demand demand = createClaim(1, 0.1, 5).demand();
+    sendReport("c", new Claim(3, demand, 0, 3.0, SuspectLock.HELD));
+    sendReport("b", new Claim(1, demand, 0, 1.0, SuspectLock.REQUESTED));
+    assertThat(table.getGrants("b").lockHolderIds()).containsExactly(3L);
+
+    sendReport("c");
+    sendReport("a", new Claim(2, demand, 100, 2.0, SuspectLock.REQUESTED));
+    sendReport("b", new Claim(1, demand, 0, 1.0, SuspectLock.REQUESTED));
+    assertThat(table.getGrants("b").lockHolderIds()).containsExactly(1L);
+
+    sendReport("b");
+    assertThat(table.getGrants("a").lockHolderIds()).containsExactly(2L);
+  }
+
   private void sendReport(String coordinatorId, Claim... claims) {
     table.applyReport(new Report(coordinatorId, 1, ++sequenceNumber, LEADER, List.of(claims)));
     table.scheduleQueries();
@@ -153,6 +170,7 @@ class AdmissionTableTest {
   }
 
   private static Claim createClaim(long queryId, double memoryFraction, double seconds) {
-    return new Claim(queryId, new Demand(memoryFraction, seconds, Work.NONE, false), 0, null);
+    return new Claim(
+        queryId, new Demand(memoryFraction, seconds, Work.NONE, false), 0, null, SuspectLock.NONE);
   }
 }
