@@ -10,4 +10,9 @@ A tester (a model) later saw two statements take 25 to 29 s around a worker's ki
 about 8,400 joins, loads and row changes on three coordinators and five workers of 160 or 48 MB, through 34 kills. None failed, and the slowest
 took 6.1 s.
 
+A third try ran 1,683 queries with results over 4 MB through 14 kills and freezes of workers. None failed, and the slowest took 5.2 s.
+
+Reading the restart path gave two candidates, neither confirmed. On saturated hosts, three false stalls and a kill make up to five runs of one query.
+And `AbortAttempt` is sent once, so a worker that misses it can keep the old attempt's memory until the query ends.
+
 Nothing was changed for it.
