@@ -294,14 +294,22 @@ final class SectionStore {
    * which will hide what is written now. Returns the other {@code candidates}, if there are any.
    */
   private synchronized List<Disk> excludeEmptiedDisks(List<Disk> candidates) {
-    // A short file never had a part on every disk, so one part proves that a disk is present.
-    Set<Disk> presentDisks = new HashSet<>();
+    List<StripedFile> partialFiles = new ArrayList<>();
     for (LoadFiles load : loads.values()) {
       for (long fileId : load.retainedFileIds) {
         StripedFile file = Objects.requireNonNull(load.files.get(fileId));
         if (file.parts().size() < file.partCount() && !settledFileIds.contains(fileId)) {
-          presentDisks.addAll(file.parts().values());
+          partialFiles.add(file);
         }
+      }
+    }
+    // A short file never had a part on every disk, so older files add disks to those of the newest.
+    // One that shares no disk with them may be a remnant of a refill below the mount point.
+    partialFiles.sort(Comparator.comparingLong(StripedFile::fileId).reversed());
+    Set<Disk> presentDisks = new HashSet<>();
+    for (StripedFile file : partialFiles) {
+      if (presentDisks.isEmpty() || file.parts().values().stream().anyMatch(presentDisks::contains)) {
+        presentDisks.addAll(file.parts().values());
       }
     }
     List<Disk> remaining = candidates.stream().filter(presentDisks::contains).toList();

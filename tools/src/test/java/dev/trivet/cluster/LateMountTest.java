@@ -2,6 +2,7 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.io.Disk;
 import dev.trivet.knownbugs.ExpectedFailure;
@@ -15,25 +16,36 @@ import org.junit.jupiter.api.Test;
 
 /** Both workers start while empty, writable directories stand in for some of their disks. */
 class LateMountTest extends LoadFixture {
+  private static final String OLD_PART_SUFFIX = "-1-1of2.data";
+
   @Test
   void loadAvoidsTheDirectoriesOfAbsentDisks() throws Exception {
-    assertThat(loadWithoutLastDisks(2)).isEmpty();
+    assertThat(loadWithoutLastDisks(2, false)).isEmpty();
+  }
+
+  @Test
+  void loadAvoidsMountPointsWithThePartsOfAnEarlierAbsence() throws Exception {
+    assertThat(loadWithoutLastDisks(2, true)).allMatch(name -> name.endsWith(OLD_PART_SUFFIX));
   }
 
   @Test
   void loadAvoidsTheDirectoryOfAWorkersOnlyDisk() throws Exception {
-    List<String> hiddenNames = loadWithoutLastDisks(1);
+    List<String> hiddenNames = loadWithoutLastDisks(1, false);
     ExpectedFailure.assertBugShows(
         512, "hidden files", () -> assertThat(hiddenNames).as("hidden files").isEmpty());
   }
 
   /** Returns the data files that mounting the disks would hide. */
-  private List<String> loadWithoutLastDisks(int diskCount) throws IOException, SQLException {
+  private List<String> loadWithoutLastDisks(int diskCount, boolean hasOldParts) throws IOException, SQLException {
     cluster =
         InProcessCluster.start(
             directory, InProcessOptions.ofWorkers(2).withDiskCounts(diskCount, diskCount));
-    createTable(COORDINATOR, "t");
+    tableId = createTable(COORDINATOR, "t");
     insertRows();
+    long loadId;
+    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
+      loadId = snapshot.getTable(tableId).loads().getFirst().loadId();
+    }
     cluster.getWorkerIds().forEach(cluster::killNode);
     List<Path> mountPoints =
         cluster.getWorkerIds().stream()
@@ -41,6 +53,10 @@ class LateMountTest extends LoadFixture {
             .toList();
     for (Path mountPoint : mountPoints) {
       Files.move(mountPoint, mountPoint.resolveSibling("unmounted"));
+      if (hasOldParts) {
+        Path loadsDirectory = Files.createDirectories(mountPoint.resolve("loads"));
+        Files.write(loadsDirectory.resolve(loadId + OLD_PART_SUFFIX), new byte[1000]);
+      }
     }
     Membership membership = cluster.getCoordinator(COORDINATOR).getMembership();
     InProcessCluster.waitUntil("no worker is up", () -> membership.getUpWorkers().isEmpty());
