@@ -12,4 +12,7 @@ a quarter of one file stays unused, and the move does not end. Every section has
 full; with five files, up to 84%. Freeing part of a file would need holes, which the JDK cannot punch, and a durable record
 of the deleted sections.
 
+A second attempt let moves take the space that a worker reserves for a rewrite that does not fit anyway. On the model, more moves
+ended, but this case kept its unused space, and more cases ended with single copies (bug 620). It was discarded.
+
 **Test.** `MoveSpaceTest.fileThatFillsMostOfEveryDiskIsFreed` is expected to fail.

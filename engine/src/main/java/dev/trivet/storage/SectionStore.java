@@ -308,7 +308,8 @@ final class SectionStore {
     partialFiles.sort(Comparator.comparingLong(StripedFile::fileId).reversed());
     Set<Disk> presentDisks = new HashSet<>();
     for (StripedFile file : partialFiles) {
-      if (presentDisks.isEmpty() || file.parts().values().stream().anyMatch(presentDisks::contains)) {
+      if (presentDisks.isEmpty()
+          || file.parts().values().stream().anyMatch(presentDisks::contains)) {
         presentDisks.addAll(file.parts().values());
       }
     }

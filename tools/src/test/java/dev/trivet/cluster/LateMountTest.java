@@ -36,7 +36,8 @@ class LateMountTest extends LoadFixture {
   }
 
   /** Returns the data files that mounting the disks would hide. */
-  private List<String> loadWithoutLastDisks(int diskCount, boolean hasOldParts) throws IOException, SQLException {
+  private List<String> loadWithoutLastDisks(int diskCount, boolean hasOldParts)
+      throws IOException, SQLException {
     cluster =
         InProcessCluster.start(
             directory, InProcessOptions.ofWorkers(2).withDiskCounts(diskCount, diskCount));

@@ -77,7 +77,10 @@ class MoveSpaceTest {
   private final Map<String, Integer> failedRoundsByNode = new HashMap<>();
   private int roundNumber;
 
-  /** Unless this is set, a copy that exceeds a disk fails the test. */
+  /**
+   * Whether the repair of a single section may exceed a disk, by which the leader finds that it
+   * needs a substitute. Any other such copy fails the test.
+   */
   private boolean mayFailCopies;
 
   private Placement placement = Placement.create(createNodes(3));
@@ -183,6 +186,25 @@ class MoveSpaceTest {
             assertThat(files.stream().mapToLong(file -> file.createInventory().unusedBytes()).sum())
                 .as("unused bytes")
                 .isZero());
+  }
+
+  @Test
+  void replacementOfANearlyFullWorkerRestoresTwoCopies() {
+    storeLoads(5, 0.9);
+    mayFailCopies = true;
+    files.removeIf(file -> file.nodeId.equals("w2"));
+    capacityBytesByNode.remove("w2");
+    resizeCluster(2);
+    placement = placement.withNodes(createNodes(3));
+    capacityBytesByNode.put("w2", capacityBytesByNode.get("w0"));
+    IntStream.range(0, MAX_ROUND_COUNT).forEach(_ -> runRound());
+    ExpectedFailure.assertBugShows(
+        620,
+        "stored copies",
+        () ->
+            assertThat(files.stream().mapToInt(file -> file.buckets.size()).sum())
+                .as("stored copies")
+                .isEqualTo(2 * BUCKET_COUNT * mapsByLoad.size()));
   }
 
   @Test
@@ -323,16 +345,22 @@ class MoveSpaceTest {
     runRounds();
   }
 
-  /** Runs rounds until they have changed nothing for longer than a failed copy has an effect. */
+  /**
+   * Runs rounds until none changes a file or has a plan, for longer than a failed copy has an
+   * effect. Plans may remain only while the disks are too small for two copies.
+   */
   private void runRounds() {
+    boolean hasCapacity =
+        capacityBytesByNode.values().stream().mapToLong(Long::longValue).sum()
+            >= 2 * SECTION_BYTES * BUCKET_COUNT * mapsByLoad.size();
     int idleRoundCount = 0;
     for (int round = 0; round < MAX_ROUND_COUNT; round++) {
       List<DataFile> oldFiles = List.copyOf(files);
       Set<Long> movingIds = runRound();
-      idleRoundCount = files.equals(oldFiles) ? idleRoundCount + 1 : 0;
-      if (mayFailCopies
-          ? idleRoundCount > 2 * UNWRITABLE_ROUND_COUNT
-          : idleRoundCount > 0 && movingIds.isEmpty()) {
+      boolean isIdle =
+          files.equals(oldFiles) && (movingIds.isEmpty() || (mayFailCopies && !hasCapacity));
+      idleRoundCount = isIdle ? idleRoundCount + 1 : 0;
+      if (idleRoundCount > (mayFailCopies ? 2 * UNWRITABLE_ROUND_COUNT : 0)) {
         return;
       }
     }
@@ -384,10 +412,24 @@ class MoveSpaceTest {
     BucketSet copied = BucketSet.of(buckets.stream().mapToInt(Integer::intValue));
     if (streamSectionBytes(request.loadId(), copied).sum() > getFreeBytes(nodeId)) {
       assertThat(mayFailCopies).as("a copy may exceed the disk of " + nodeId).isTrue();
+      assertThat(request.sections())
+          .as("the sections that exceed the disk of " + nodeId)
+          .singleElement()
+          .matches(section -> needsRepair(request.loadId(), section.bucket()));
       failedRoundsByNode.put(nodeId, roundNumber);
     } else if (!buckets.isEmpty()) {
       addFile(nodeId, request.loadId(), copied.stream());
     }
+  }
+
+  /** Returns whether a section has one copy, or all on one of several hosts. */
+  private boolean needsRepair(long loadId, int bucket) {
+    return files.stream()
+            .filter(file -> file.loadId == loadId && file.buckets.contains(bucket))
+            .map(file -> placement.hasSeveralHosts() ? placement.getHost(file.nodeId) : file.nodeId)
+            .distinct()
+            .count()
+        < 2;
   }
 
   /** Also rewrites the sparse files that fit. */
