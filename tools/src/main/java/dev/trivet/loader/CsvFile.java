@@ -183,8 +183,8 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
       hasOneColumn = header.names().size() == 1;
       endsFile = range.endOffset() == Files.size(path);
       reportRows =
-          options.header() && options.headerLine() == null && !hasOneColumn && !isExport
-              ? new ReportRowGuard(header, range.startOffset() == 0 && endsFile)
+          options.header() && options.headerLine() == null && !isExport
+              ? new ReportRowGuard(header, range.startOffset() == 0 && endsFile && !hasOneColumn)
               : null;
       source = new CsvSource(path, range, header.delimiter(), header.isPadded(), options);
       for (int i = 0; range.startOffset() == 0 && i <= header.recordIndex(); i++) {

@@ -35,6 +35,10 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
   private static final Pattern NAME_BEFORE_OFFSET =
       Pattern.compile("(?i)(?<=[\\d ])(?![ap]m[+-])[a-z]+(?=[+-][\\d:]+$)");
 
+  /** The time zone database gives each to several zones, such as IST to India and Israel. */
+  private static final Pattern AMBIGUOUS_ZONE =
+      Pattern.compile("(?i)(?<![a-z/])(cdt|cst|ist|pst)\\b");
+
   private static final Pattern ISO_DATE = Pattern.compile("\\d+-\\d\\d-\\d\\d");
   private static final int YEAR_DIGITS = 4;
   private static final int MAX_MONTH = 12;
@@ -45,7 +49,9 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
 
   /** Returns whether the text is in ISO order, and has no part that the type would discard. */
   boolean isPlain(byte[] data, int start, int end) {
-    if (!startsWithYear(data, start, end) || hasLetterBeforeOffset(data, start, end)) {
+    if (!startsWithYear(data, start, end)
+        || hasLetterBeforeOffset(data, start, end)
+        || (type.kind() == DataType.Kind.TIMESTAMPTZ && mayEndWithAbbreviation(data, end))) {
       return false;
     }
     if (end - start <= DATE_LENGTH || allowRounding) {
@@ -70,6 +76,12 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
   String normalize(String text) {
     Matcher weekday = WEEKDAY.matcher(text);
     String reordered = removeUtcName(reorderFields(weekday.matches() ? weekday.group(2) : text));
+    Matcher zone = AMBIGUOUS_ZONE.matcher(reordered);
+    if (type.kind() == DataType.Kind.TIMESTAMPTZ && zone.find()) {
+      throw new AmbiguousValueException(
+          "the time zone %s is ambiguous: write its offset, or a name such as Asia/Kolkata"
+              .formatted(zone.group()));
+    }
     if (weekday.hasMatch()) {
       checkWeekday(weekday.group(1), reordered);
     }
@@ -77,6 +89,15 @@ record DateNormalizer(DataType type, @Nullable DateOrder order, boolean allowRou
       throw new InexactValueException(type);
     }
     return reordered;
+  }
+
+  /** The text must not be blank. */
+  private static boolean mayEndWithAbbreviation(byte[] data, int end) {
+    int index = end - 1;
+    while (data[index] <= ' ') {
+      index--;
+    }
+    return data[index] == 'T' || data[index] == 't';
   }
 
   private static boolean hasLetterBeforeOffset(byte[] data, int start, int end) {

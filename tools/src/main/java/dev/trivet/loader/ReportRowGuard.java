@@ -28,9 +28,9 @@ final class ReportRowGuard {
   /** The line of the latest record if that resembles a total, and otherwise 0. */
   private long totalLineNumber;
 
-  ReportRowGuard(CsvHeader header, boolean readsWholeFile) {
+  ReportRowGuard(CsvHeader header, boolean addsColumns) {
     sums =
-        !readsWholeFile
+        !addsColumns
             ? List.of()
             : Stream.of('.', ',')
                 .map(separator -> new ColumnSums(header.names().size(), separator))

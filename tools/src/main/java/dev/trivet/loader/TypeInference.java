@@ -44,6 +44,7 @@ final class TypeInference {
 
   private final List<Trial> trials = new ArrayList<>();
   private final Set<DataType> declaredTypes = new HashSet<>();
+  private final VersionEvidence versions = new VersionEvidence();
   private final boolean hasDecimalSeparatorOption;
   private boolean hasText;
 
@@ -57,6 +58,7 @@ final class TypeInference {
     String text = value.strip();
     if (!text.isEmpty()) {
       hasText = true;
+      versions.addText(text, errorLocator);
       for (Trial trial : trials) {
         trial.viable = trial.viable && trial.accepts(text, errorLocator);
       }
@@ -71,6 +73,7 @@ final class TypeInference {
   /** Adds the values of another file, and returns this. */
   TypeInference addAll(TypeInference other) {
     hasText |= other.hasText;
+    versions.addAll(other.versions);
     declaredTypes.addAll(other.declaredTypes);
     for (int index = 0; index < trials.size(); index++) {
       trials.get(index).addAll(other.trials.get(index));
@@ -98,6 +101,9 @@ final class TypeInference {
     // Groups of digits without any fraction may be telephone numbers or IP addresses.
     if (best == null || (best.hasGroupedInteger && best.scale == 0 && !hasDecimalSeparatorOption)) {
       return DataType.TEXT;
+    }
+    if (!hasDecimalSeparatorOption) {
+      versions.checkDistinct();
     }
     return best.candidate.type().equals(DataType.NUMERIC)
         ? CommonType.createDecimal(best.integerDigits, best.scale)
