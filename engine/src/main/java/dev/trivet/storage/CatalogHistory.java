@@ -47,6 +47,10 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
     return toStartOffset(idOffset) | CONFIRMATION_BIT;
   }
 
+  public static boolean isConfirmationOffset(long idOffset) {
+    return idOffset >= CONFIRMATION_BIT && idOffset < MIN_ID_OFFSET;
+  }
+
   public CatalogHistory withEntry(long idOffset, long version) {
     return merge(new CatalogHistory(idOffset, Map.of(idOffset, version)));
   }

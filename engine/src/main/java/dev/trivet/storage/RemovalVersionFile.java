@@ -16,7 +16,11 @@ final class RemovalVersionFile {
   record Contents(long version) {}
 
   private final List<Disk> disks;
+
+  /** Advances even on full disks, which only the deletions that it permits can free. */
   private volatile long version;
+
+  private long writtenVersion;
 
   RemovalVersionFile(List<Disk> disks) {
     this.disks = disks;
@@ -26,18 +30,20 @@ final class RemovalVersionFile {
             .mapToLong(Contents::version)
             .max()
             .orElse(0);
+    writtenVersion = version;
   }
 
   long getVersion() {
     return version;
   }
 
-  /** Takes effect even on full disks, which only the deletions that it permits can free. */
   synchronized void replaceVersion(long newVersion) {
     version = newVersion;
-    var _ = RecordFiles.tryWriteCopies(disks, FILE_NAME, new Contents(newVersion));
+    writtenVersion =
+        RecordFiles.tryWriteCopies(disks, FILE_NAME, new Contents(newVersion)) ? newVersion : 0;
   }
 
+  /** Throws unless the version is durable. */
   synchronized void recordRemoval(RecordRemoval request) {
     if (version < request.requiredVersion()) {
       throw new TrivetException(
@@ -45,9 +51,10 @@ final class RemovalVersionFile {
           "the removal version is %d, below the required %d"
               .formatted(version, request.requiredVersion()));
     }
-    if (version < request.version()) {
-      RecordFiles.writeCopies(disks, FILE_NAME, new Contents(request.version()));
-      version = request.version();
+    version = Math.max(version, request.version());
+    if (writtenVersion < request.version()) {
+      RecordFiles.writeCopies(disks, FILE_NAME, new Contents(version));
+      writtenVersion = version;
     }
   }
 }

@@ -41,7 +41,7 @@ final class CatalogEditor {
   private Map<String, LabelCommit> labels;
   private List<String> foreignNodeIds;
   private CatalogHistory history;
-  private Change.ConfirmRemoval lastRemoval;
+  private RemovalState removals;
   private @Nullable Placement placement;
   private @Nullable String skippedLabel;
   private boolean hasDeletedRows;
@@ -61,7 +61,7 @@ final class CatalogEditor {
     runningLoads = new HashMap<>(state.runningLoads());
     loadHistory = new ArrayList<>(state.loadHistory());
     labels = state.labels();
-    lastRemoval = state.lastRemoval();
+    removals = state.removals();
     lacksSingleRecord = state.lacksSingleRecord();
   }
 
@@ -85,8 +85,7 @@ final class CatalogEditor {
         foreignNodeIds = set.nodeIds();
         lacksSingleRecord = set.lacksSingleRecord();
       }
-      case Change.ConfirmRemoval confirm ->
-          lastRemoval = confirm.version() > lastRemoval.version() ? confirm : lastRemoval;
+      case Change.ConfirmRemoval confirm -> removals = removals.withConfirmation(confirm);
       case Change.MarkSingleRecord _ -> history = history.withSingleRecord(version);
       case Change.MarkUncomparedRetirement _ -> history = history.withUncomparedRetirement(version);
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
@@ -147,8 +146,29 @@ final class CatalogEditor {
         Map.copyOf(runningLoads),
         List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
         labels,
-        lastRemoval,
-        lacksSingleRecord);
+        null,
+        lacksSingleRecord,
+        needsRemovalRecord() ? removals.withTargetVersion(version) : removals);
+  }
+
+  /** A start counts too, because the history does not say which workers have stored it. */
+  private boolean needsRemovalRecord() {
+    if (CatalogHistory.isConfirmationOffset(entryId - version)) {
+      return tables.values().stream().anyMatch(table -> !table.loads().isEmpty());
+    }
+    return !collectChangedLoadIds(tables, initialState.tables())
+        .containsAll(collectChangedLoadIds(initialState.tables(), tables));
+  }
+
+  /** Returns the loads of those {@code tables} that are not the same object in {@code others}. */
+  @SuppressWarnings("ReferenceEquality")
+  private static Set<Long> collectChangedLoadIds(
+      Map<String, Table> tables, Map<String, Table> others) {
+    return tables.values().stream()
+        .filter(table -> table != others.get(table.name()))
+        .flatMap(Table::streamStoredLoads)
+        .map(StoredLoad::loadId)
+        .collect(Collectors.toSet());
   }
 
   private void addPrecondition(Precondition precondition) {

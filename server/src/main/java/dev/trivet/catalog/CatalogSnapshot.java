@@ -58,8 +58,9 @@ public final class CatalogSnapshot implements AutoCloseable {
             Map.of(),
             List.of(),
             Map.of(),
-            Change.ConfirmRemoval.NONE,
-            false);
+            null,
+            false,
+            RemovalState.NONE);
     return new CatalogSnapshot(state, () -> {});
   }
 

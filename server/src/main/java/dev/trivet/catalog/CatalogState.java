@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param replicaMaps the maps that loads refer to, by id
  * @param loadHistory the most recent finished loads, oldest first
  * @param labels every committed label
- * @param lastRemoval the last version that removed loads and that two workers have confirmed
+ * @param lastRemoval what a snapshot without {@code removals} has in its place; then null
+ * @param removals the last version that removed loads, and what each worker has confirmed
  * @param lacksSingleRecord whether a foreign worker knows of a commit that only one had recorded
  */
 public record CatalogState(
@@ -39,8 +40,9 @@ public record CatalogState(
     Map<Long, LoadRecord> runningLoads,
     List<LoadRecord> loadHistory,
     Map<String, LabelCommit> labels,
-    Change.ConfirmRemoval lastRemoval,
-    boolean lacksSingleRecord) {
+    Change.@Nullable ConfirmRemoval lastRemoval,
+    boolean lacksSingleRecord,
+    RemovalState removals) {
   public static final CatalogState EMPTY =
       new CatalogState(
           0,
@@ -54,8 +56,9 @@ public record CatalogState(
           Map.of(),
           List.of(),
           Map.of(),
-          Change.ConfirmRemoval.NONE,
-          false);
+          null,
+          false,
+          RemovalState.NONE);
 
   /**
    * The version that committed a label, its first load, and the tables of all its loads.
@@ -107,7 +110,11 @@ public record CatalogState(
             history, () -> CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, version));
     foreignNodeIds = Objects.requireNonNullElse(foreignNodeIds, List.of());
     // Snapshots of formats 1 to 4 have none.
-    lastRemoval = Objects.requireNonNullElse(lastRemoval, Change.ConfirmRemoval.NONE);
+    removals = Objects.requireNonNullElse(removals, RemovalState.NONE);
+    if (lastRemoval != null) {
+      removals = removals.withConfirmation(lastRemoval);
+      lastRemoval = null;
+    }
   }
 
   public static String describeForeignNodes(Collection<String> nodeIds) {
@@ -185,8 +192,9 @@ public record CatalogState(
         runningLoads,
         loadHistory,
         labels,
-        lastRemoval,
-        lacksSingleRecord);
+        null,
+        lacksSingleRecord,
+        removals);
   }
 
   /** Returns a transaction's view of its uncommitted {@code changes}. */

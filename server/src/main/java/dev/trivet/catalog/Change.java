@@ -27,10 +27,8 @@ public sealed interface Change {
   /** Records that exactly {@code nodeIds} know of entries that this catalog lacks. */
   record SetForeignNodes(List<String> nodeIds, boolean lacksSingleRecord) implements Change {}
 
-  /** Records that the workers {@code nodeIds} have stored {@code version}, which removed loads. */
-  record ConfirmRemoval(long version, List<String> nodeIds) implements Change {
-    public static final ConfirmRemoval NONE = new ConfirmRemoval(0, List.of());
-  }
+  /** Records that the workers {@code nodeIds}, if any, have stored the removal {@code version}. */
+  record ConfirmRemoval(long version, List<String> nodeIds) implements Change {}
 
   /** Marks in the history that fewer than two workers have recorded an earlier entry. */
   record MarkSingleRecord() implements Change {}

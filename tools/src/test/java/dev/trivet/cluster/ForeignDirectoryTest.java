@@ -8,8 +8,9 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.io.DiskFault;
 import dev.trivet.node.NodeState;
+import dev.trivet.storage.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -204,7 +205,88 @@ class ForeignDirectoryTest extends LoadFixture {
     restoreDisks("worker-1");
     List<Path> files = restoreWorkers(List.of("worker-0"));
 
-    ExpectedFailure.assertBugShows(280, "did not.*\\.data", () -> startWorkersAndAssertKept(files));
+    startWorkersAndAssertKept(files);
+  }
+
+  /** The drop reaches no worker, as when its coordinator dies after the commit. */
+  @Test
+  void restoredWorkersAreNoticedAfterADropThatOnlyTheLeaderRecorded() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    dropTableUnchecked();
+    waitForExactlyTwoCopies();
+    waitForMaintenanceRounds();
+
+    startWorkersAndAssertKept(restoreWorkers(cluster.getWorkerIds()));
+  }
+
+  @Test
+  void unrecordedRemovalDeletesNoRestoredFileWhileRowsAreMissing() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    executeSql("CREATE TABLE other AS SELECT 1 AS i");
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    executeSql("CREATE TABLE archive AS SELECT * FROM t");
+    List<Path> files = restoreWorkers(cluster.getWorkerIds());
+    dropTableUnchecked();
+
+    cluster.getWorkerIds().forEach(cluster::startNode);
+    Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+    InProcessCluster.waitUntil(
+        "the restore is suspected or undone",
+        () ->
+            (catalog.getLocalState().removals().version() > 0
+                    && cluster.getWorkerIds().stream().allMatch(id -> hasState(id, "catching_up")))
+                || !files.stream().allMatch(Files::exists));
+    executeSql("DROP TABLE other");
+    waitForHistoryDistributions();
+
+    assertThat(files).isNotEmpty().allMatch(Files::exists);
+    executeSql("DROP TABLE archive");
+    waitForExactlyTwoCopies();
+  }
+
+  @Test
+  void dropFreesFullDisksWhileRowsAreMissing() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    executeSql("CREATE TABLE lost AS SELECT 1 AS i");
+    List<Path> files = restoreWorkers(cluster.getWorkerIds());
+    for (String nodeId : cluster.getWorkerIds()) {
+      cluster.startNode(nodeId);
+      InProcessCluster.waitUntil(nodeId + " is up", () -> hasState(nodeId, "catching_up"));
+      cluster.getNode(nodeId).getDisks().forEach(disk -> disk.setFault(DiskFault.FULL));
+    }
+
+    executeSql("DROP TABLE t");
+
+    assertThat(files).isNotEmpty();
+    InProcessCluster.waitUntil("t is collected", () -> files.stream().noneMatch(Files::exists));
+  }
+
+  @Test
+  void readsContinueAfterAMissedStartWhileAnotherWorkerIsDown() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(4));
+    commitLoad(0);
+    waitForMaintenanceRounds();
+    List<String> returningIds = List.of("worker-2", "worker-3");
+    returningIds.forEach(cluster::killNode);
+    restartCoordinatorAfterTwoSubstitutions();
+    executeSql("TRUNCATE t");
+    executeSql("CREATE TABLE later AS SELECT 7 AS i");
+    cluster.killNode("worker-0");
+
+    returningIds.forEach(cluster::startNode);
+
+    InProcessCluster.waitUntil(
+        "both are ready", () -> returningIds.stream().allMatch(id -> hasState(id, "ready")));
+    assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
+    assertThat(queryStrings("SELECT i FROM later")).containsExactly("7");
   }
 
   /** A commit gives the first two restored workers the newest history before the third starts. */
@@ -219,7 +301,7 @@ class ForeignDirectoryTest extends LoadFixture {
         "the load is rewritten", new ResizeClient(cluster.getUrl())::isBalanced);
     Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
     InProcessCluster.waitUntil(
-        "the rewrite is confirmed", () -> catalog.getLocalState().lastRemoval().version() > 0);
+        "the rewrite is confirmed", () -> catalog.getLocalState().removals().version() > 0);
     List<Path> files = restoreWorkers(cluster.getWorkerIds());
 
     for (String nodeId : List.of("worker-0", "worker-1")) {
@@ -242,25 +324,7 @@ class ForeignDirectoryTest extends LoadFixture {
     commitLoad(0);
     List.of("worker-2", "worker-3").forEach(cluster::killNode);
     if (missesStart) {
-      Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
-      InProcessCluster.waitUntil(
-          "both have substitutes",
-          () -> catalog.getLocalState().placement().replacedNodeIds().size() == 2);
-      List<Long> confirmedStarts = catalog.getLocalState().history().listConfirmedStarts();
-      cluster.killNode(COORDINATOR);
-      cluster.startNode(COORDINATOR);
-      // The substitutes stay catching_up: both replicas of some buckets are down.
-      InProcessCluster.waitUntil(
-          "the start is confirmed",
-          () ->
-              cluster.getCoordinator(COORDINATOR).getStatus().state() == NodeState.READY
-                  && !confirmedStarts.containsAll(
-                      cluster
-                          .getCoordinator(COORDINATOR)
-                          .getCatalog()
-                          .getLocalState()
-                          .history()
-                          .listConfirmedStarts()));
+      restartCoordinatorAfterTwoSubstitutions();
     }
     executeSql("TRUNCATE t");
     cluster.killNode("worker-0");
@@ -458,6 +522,41 @@ class ForeignDirectoryTest extends LoadFixture {
       InProcessCluster.waitUntil(
           nodeId + " has saved its history",
           () -> target.getNode(nodeId).getDisks().getFirst().exists("history"));
+    }
+  }
+
+  private void restartCoordinatorAfterTwoSubstitutions() {
+      Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+      InProcessCluster.waitUntil(
+          "both have substitutes",
+          () -> catalog.getLocalState().placement().replacedNodeIds().size() == 2);
+      List<Long> confirmedStarts = catalog.getLocalState().history().listConfirmedStarts();
+      cluster.killNode(COORDINATOR);
+      cluster.startNode(COORDINATOR);
+      // The substitutes stay catching_up: both replicas of some buckets are down.
+      InProcessCluster.waitUntil(
+          "the start is confirmed",
+          () ->
+              cluster.getCoordinator(COORDINATOR).getStatus().state() == NodeState.READY
+                  && !confirmedStarts.containsAll(
+                      cluster
+                          .getCoordinator(COORDINATOR)
+                          .getCatalog()
+                          .getLocalState()
+                          .history()
+                          .listConfirmedStarts()));
+  }
+
+  /** Only a round gives the workers an empty entry; the second proves that a round has ended. */
+  private void waitForHistoryDistributions() {
+    for (int i = 0; i < 2; i++) {
+      long version = cluster.getCoordinator(COORDINATOR).getCatalog().commitChanges(List.of());
+      InProcessCluster.waitUntil(
+          "the workers know of version " + version,
+          () ->
+              cluster.getWorkerIds().stream()
+                  .map(id -> new HistoryFile(cluster.getNode(id).getDisks()).getHistory())
+                  .allMatch(history -> history.findLastVersion() >= version));
     }
   }
 

@@ -2,7 +2,7 @@ package dev.trivet.knownbugs;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.CatalogState.LabelCommit;
-import dev.trivet.catalog.Change;
+import dev.trivet.catalog.RemovalState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.storage.CatalogHistory;
@@ -40,8 +40,9 @@ class EarlierReleaseLabelTest {
             Map.of(),
             List.of(),
             labels,
-            Change.ConfirmRemoval.NONE,
-            false);
+            null,
+            false,
+            RemovalState.NONE);
 
     ExpectedFailure.assertBugShows(
         84,

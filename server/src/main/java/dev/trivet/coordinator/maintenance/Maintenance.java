@@ -19,7 +19,6 @@ import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.RecordHistory;
-import dev.trivet.storage.StorageMessages.RecordRemoval;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -199,11 +198,6 @@ public final class Maintenance implements AutoCloseable {
     var _ = node.getTransport().callAll(nodeIds, new RecordHistory(state.history()));
   }
 
-  private void distributeRemovalVersion(RestoredWorkers restored) {
-    RecordRemoval request = new RecordRemoval(0, restored.state().version());
-    var _ = node.getTransport().callAll(restored.findLaggingWorkers(), request);
-  }
-
   private static boolean hasMovedReplicas(CatalogState earlier, CatalogState later) {
     Map<Long, StoredLoad> laterLoads = later.getStoredLoads();
     return !Objects.equals(earlier.placement(), later.placement())
@@ -221,6 +215,8 @@ public final class Maintenance implements AutoCloseable {
     private final Collector collector = new Collector(node, catalog);
     private final ForeignFiles foreignFiles =
         new ForeignFiles(catalog, membership, node.getTransport());
+    private final RemovalDistributor removalDistributor =
+        new RemovalDistributor(catalog, node.getTransport());
     private @Nullable Inputs settledInputs;
     private int skippedRoundCount;
     private boolean isCatalogComplete;
@@ -242,6 +238,7 @@ public final class Maintenance implements AutoCloseable {
       if (isCatalogComplete && !repairer.separateHosts(placement, workers)) {
         repairer.updatePlacement(placement, workers);
       }
+      removalDistributor.confirmStoredVersions();
       Inputs inputs =
           new Inputs(
               catalog.getLocalState().version(),
@@ -290,7 +287,7 @@ public final class Maintenance implements AutoCloseable {
         distributeHistory(checked, inventory);
         RestoredWorkers restored = new RestoredWorkers(snapshot.getState(), inventory, checked);
         List<String> protectedIds = findProtectedWorkers(restored);
-        distributeRemovalVersion(restored);
+        removalDistributor.distributeVersion(restored);
         collector.abortLoads(activity);
         repairer.runRepairs(round, repairs);
         boolean isCollected =

@@ -2,8 +2,8 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.RemovalState;
 import dev.trivet.storage.StorageMessages.Inventory;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,77 +28,93 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
     List<Long> startOffsets = earlier.history().listConfirmedStarts();
     List<String> outdatedIds =
         selectWorkers(reply -> !reply.history().lastVersions().keySet().containsAll(startOffsets));
-    int absentCount = listAbsentMembers().size();
-    Set<String> nodeIds = new TreeSet<>(selectRestored(outdatedIds, absentCount, true));
-    if (!hasLostConfirmation()
-        && Collections.disjoint(earlier.lastRemoval().nodeIds(), listAbsentMembers())) {
-      // They took no part in the last removal, and no member that did has been restored.
-      listUsedWorkersBeforeRemoval().forEach(nodeIds::remove);
-    }
-    if (absentCount == 0 && hasLostConfirmation()) {
-      nodeIds.addAll(selectRestored(listWorkersBeforeRemoval(), 0, false));
+    List<String> absentIds = listAbsentMembers();
+    Set<String> nodeIds = new TreeSet<>(selectRestored(outdatedIds, absentIds.size(), true));
+    long lostVersion = findLostVersion();
+    if (lostVersion > 0 && absentIds.isEmpty()) {
+      nodeIds.addAll(selectRestored(listWorkersBefore(lostVersion), 0, false));
+    } else if (lostVersion == 0 && !nodeIds.isEmpty()) {
+      selectWorkers(reply -> hasOnlyMissedRemovals(reply, absentIds)).forEach(nodeIds::remove);
     }
     return nodeIds;
   }
 
   /** Returns those on which nothing may be deleted until other workers or sections return. */
   List<String> findSuspectedWorkers() {
-    List<String> outdatedIds = listWorkersBeforeRemoval();
-    List<String> absentIds = hasLostConfirmation() ? listAbsentMembers() : listAwaitedMembers();
-    return !outdatedIds.isEmpty() && (mayHaveLostConfirmation() || lacksAnySection())
-        ? selectRestored(outdatedIds, absentIds.size(), true)
-        : List.of();
+    List<String> holderIds =
+        selectHoldersOfUnusedLoads(listWorkersBefore(earlier.removals().targetVersion()));
+    return holderIds.isEmpty() || lacksAnySection()
+        ? holderIds
+        : selectRestored(
+            listWorkersBefore(findPossiblyLostVersion()), listAwaitedMembers().size(), false);
   }
 
   /**
-   * Returns those that may record the removal that they missed, without concealing a restore. It
-   * includes those without any version, so that 0 identifies an empty disk.
+   * Returns those that have not confirmed the last removal, and may record it without concealing a
+   * restore. It includes those without any version, so that 0 identifies an empty disk.
    */
   List<String> findLaggingWorkers() {
+    long targetVersion = earlier.removals().targetVersion();
+    Set<String> nodeIds = new TreeSet<>(listWorkersBefore(Math.max(1, targetVersion)));
+    inventory.replies().keySet().stream()
+        .filter(nodeId -> state.removals().getConfirmedVersion(nodeId) < targetVersion)
+        .forEach(nodeIds::add);
+    List<String> suspectedIds = findSuspectedWorkers();
+    List<String> outdatedIds = listWorkersBefore(findPossiblyLostVersion());
     boolean isComparable =
-        inventory.replies().size() - listWorkersBeforeRemoval().size()
-                >= getPlacement().getReplicaCount()
-            || listAbsentMembers().isEmpty()
-            || !mayHaveLostConfirmation();
-    long minVersion = Math.max(1, earlier.lastRemoval().version());
-    return isComparable && findSuspectedWorkers().isEmpty()
-        ? selectWorkers(reply -> reply.removalVersion() < minVersion)
-        : List.of();
+        inventory.replies().size() - outdatedIds.size() >= getPlacement().getReplicaCount()
+            || listAbsentMembers().isEmpty();
+    if (!isComparable || !suspectedIds.isEmpty()) {
+      outdatedIds.forEach(nodeIds::remove);
+    }
+    suspectedIds.forEach(nodeIds::remove);
+    nodeIds.removeAll(findForeignWorkers());
+    return List.copyOf(nodeIds);
   }
 
-  /** Returns whether a worker that confirmed the last removal runs on an older, used disk. */
-  private boolean hasLostConfirmation() {
-    return !Collections.disjoint(earlier.lastRemoval().nodeIds(), listUsedWorkersBeforeRemoval());
+  /**
+   * Returns whether the worker has a used disk and took no part in later removals. If one member
+   * that did is absent, its restore would be a single old disk, which catches up.
+   */
+  private boolean hasOnlyMissedRemovals(Inventory reply, List<String> absentIds) {
+    RemovalState removal = earlier.removals();
+    long version = reply.removalVersion();
+    return version > 0
+        && version < removal.findMaxConfirmedVersion()
+        && absentIds.stream().filter(id -> removal.getConfirmedVersion(id) > version).count()
+            < getPlacement().getReplicaCount();
   }
 
-  private List<String> listUsedWorkersBeforeRemoval() {
-    long version = earlier.lastRemoval().version();
-    return selectWorkers(reply -> reply.removalVersion() > 0 && reply.removalVersion() < version);
+  /** Returns the highest version that a worker has confirmed and lacks on a used disk, or 0. */
+  private long findLostVersion() {
+    RemovalState removal = earlier.removals();
+    return removal.findMaxConfirmedVersion(
+        inventory.replies().entrySet().stream()
+            .filter(reply -> reply.getValue().removalVersion() > 0)
+            .filter(
+                reply ->
+                    reply.getValue().removalVersion() < removal.getConfirmedVersion(reply.getKey()))
+            .map(Map.Entry::getKey)
+            .toList());
   }
 
-  private boolean mayHaveLostConfirmation() {
-    return hasLostConfirmation()
-        || !Collections.disjoint(earlier.lastRemoval().nodeIds(), listAwaitedMembers());
+  private long findPossiblyLostVersion() {
+    return Math.max(
+        findLostVersion(), earlier.removals().findMaxConfirmedVersion(listAwaitedMembers()));
   }
 
+  /** A member with a substitute is awaited only once a worker has lost a version. */
   private List<String> listAwaitedMembers() {
-    List<String> replacedIds = getPlacement().replacedNodeIds();
+    List<String> replacedIds = findLostVersion() > 0 ? List.of() : getPlacement().replacedNodeIds();
     return listAbsentMembers().stream().filter(id -> !replacedIds.contains(id)).toList();
   }
 
   private List<String> selectRestored(
       List<String> outdatedIds, long absentCount, boolean checksSections) {
-    if (outdatedIds.isEmpty()) {
-      return outdatedIds;
+    List<String> nodeIds = selectHoldersOfUnusedLoads(outdatedIds);
+    if (nodeIds.isEmpty()) {
+      return nodeIds;
     }
-    Set<Long> usedIds = new HashSet<>(state.getStoredLoads().keySet());
-    usedIds.addAll(state.runningLoads().keySet());
-    List<String> nodeIds =
-        inventory.loadsByNode().entrySet().stream()
-            .filter(stored -> !usedIds.containsAll(stored.getValue().keySet()))
-            .map(Map.Entry::getKey)
-            .filter(outdatedIds::contains)
-            .toList();
     int replicaCount = getPlacement().getReplicaCount();
     int currentCount = inventory.replies().size() - outdatedIds.size();
     boolean isRestored =
@@ -106,6 +122,19 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
             || (nodeIds.size() + absentCount >= replicaCount && currentCount < replicaCount)
             || (checksSections && lacksAnySection());
     return isRestored ? nodeIds : List.of();
+  }
+
+  private List<String> selectHoldersOfUnusedLoads(List<String> nodeIds) {
+    if (nodeIds.isEmpty()) {
+      return nodeIds;
+    }
+    Set<Long> usedIds = new HashSet<>(state.getStoredLoads().keySet());
+    usedIds.addAll(state.runningLoads().keySet());
+    return inventory.loadsByNode().entrySet().stream()
+        .filter(stored -> !usedIds.containsAll(stored.getValue().keySet()))
+        .map(Map.Entry::getKey)
+        .filter(nodeIds::contains)
+        .toList();
   }
 
   private boolean lacksAnySection() {
@@ -116,8 +145,8 @@ record RestoredWorkers(CatalogState earlier, ClusterInventory inventory, Catalog
                 listedIds.contains(load.loadId()) && ForeignFiles.lacksSection(load, inventory));
   }
 
-  private List<String> listWorkersBeforeRemoval() {
-    return selectWorkers(reply -> reply.removalVersion() < earlier.lastRemoval().version());
+  private List<String> listWorkersBefore(long version) {
+    return selectWorkers(reply -> reply.removalVersion() < version);
   }
 
   private List<String> selectWorkers(Predicate<Inventory> condition) {

@@ -73,22 +73,23 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
     }
   }
 
-  /** Leaves the evidence that reveals workers which are restored to before {@code version}. */
-  void recordRemoval(Catalog catalog, long version) {
+  /** Leaves the evidence that reveals workers which are restored to before a removal. */
+  void recordRemoval(Catalog catalog, RecordRemoval request) {
     CatalogState state = catalog.getLocalState();
     Map<String, CompletableFuture<Void>> replies =
-        transport.callAll(
-            listUsableWorkers(state), new RecordRemoval(state.lastRemoval().version(), version));
-    if (Futures.await(
-        countCopies(replies, Objects.requireNonNull(state.placement()).getReplicaCount()))) {
-      // Each further worker that is named can reveal a restore by itself.
-      Futures.awaitQuietly(replies.values(), STRAGGLER_TIMEOUT);
-      List<String> nodeIds =
-          replies.entrySet().stream()
-              .filter(reply -> reply.getValue().state() == Future.State.SUCCESS)
-              .map(Map.Entry::getKey)
-              .toList();
-      catalog.commitChanges(List.of(new Change.ConfirmRemoval(version, nodeIds)));
+        transport.callAll(listUsableWorkers(state), request);
+    var _ =
+        Futures.await(
+            countCopies(replies, Objects.requireNonNull(state.placement()).getReplicaCount()));
+    // Each worker that is named can reveal a restore by itself. The leader adds the others later.
+    Futures.awaitQuietly(replies.values(), STRAGGLER_TIMEOUT);
+    List<String> nodeIds =
+        replies.entrySet().stream()
+            .filter(reply -> reply.getValue().state() == Future.State.SUCCESS)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!nodeIds.isEmpty()) {
+      catalog.commitChanges(List.of(new Change.ConfirmRemoval(request.version(), nodeIds)));
     }
   }
 

@@ -73,8 +73,9 @@ final class FixedSnapshots {
         fixed.runningLoads(),
         fixed.loadHistory(),
         fixed.labels(),
-        fixed.lastRemoval(),
-        fixed.lacksSingleRecord());
+        null,
+        fixed.lacksSingleRecord(),
+        fixed.removals());
   }
 
   private static boolean differsOnlyByMerges(Table seen, Table current) {

@@ -15,6 +15,7 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.StorageMessages.RecordRemoval;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.List;
@@ -130,7 +131,7 @@ public final class Transactions {
             WorkerReplies.callWorkers(transport, membership, requests);
           }
           if (removesLoads) {
-            recorder.recordRemoval(catalog, version);
+            recorder.recordRemoval(catalog, new RecordRemoval(state.removals().version(), version));
           }
         };
     try {

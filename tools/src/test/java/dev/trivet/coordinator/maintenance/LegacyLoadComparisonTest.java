@@ -3,7 +3,7 @@ package dev.trivet.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.catalog.Change;
+import dev.trivet.catalog.RemovalState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
@@ -173,8 +173,9 @@ class LegacyLoadComparisonTest {
             Map.of(),
             List.of(),
             Map.of(),
-            Change.ConfirmRemoval.NONE,
-            false);
+            null,
+            false,
+            RemovalState.NONE);
     return placement.getNodeIds().stream()
         .map(new LegacyLoadComparison(state, inventories, contradictedIds)::getVerdict)
         .toList();

@@ -6,10 +6,10 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.User;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.Inventory;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -35,36 +35,53 @@ class RestoredWorkersTest {
   /** Here "b" was down during a start and the removal, which only "a" and "c" confirmed. */
   @Test
   void workerThatMissedAStartIsNotForeignWhileAnotherIsDown() {
-    RestoredWorkers base = compareWorkers(Map.of(1L, BucketSet.of(IntStream.of(0))), List.of());
+    RestoredWorkers restored = compareAfterStart(5, Map.of());
+
+    assertThat(restored.findForeignWorkers()).isEmpty();
+    assertThat(restored.findSuspectedWorkers()).containsExactly("b");
+    assertThat(restored.findLaggingWorkers()).isEmpty();
+  }
+
+  @Test
+  void lossOfAnEarlierConfirmationIsForeignWhetherAnotherIsDownOrEmpty() {
+    assertThat(compareAfterStart(9, Map.of()).findForeignWorkers()).containsExactly("b");
+    RestoredWorkers restored = compareAfterStart(9, Map.of("a", createReply(0), "c", createReply(0)));
+
+    assertThat(restored.findForeignWorkers()).containsExactly("b");
+    assertThat(restored.findLaggingWorkers()).doesNotContain("b");
+  }
+
+  /** "b" reports version 5, lacks a confirmed start, and has confirmed {@code confirmedVersion}. */
+  private static RestoredWorkers compareAfterStart(
+      long confirmedVersion, Map<String, Inventory> otherReplies) {
     long idOffset = CatalogHistory.MIN_ID_OFFSET;
     CatalogState state =
-        base.state()
+        createState(confirmedVersion, List.of())
             .applyEntry(CatalogHistory.toStartOffset(idOffset), List.of())
             .applyEntry(CatalogHistory.toConfirmationOffset(idOffset), List.of())
             .applyEntry(idOffset, List.of(new Change.ConfirmRemoval(10, List.of("a", "c"))));
-    CatalogHistory history = state.history();
+    Map<String, Inventory> replies = new HashMap<>(otherReplies);
+    replies.putIfAbsent("a", new Inventory(List.of(), List.of(), state.history(), 0, 10));
+    replies.put("b", createReply(5));
     ClusterInventory inventory =
         new ClusterInventory(
-            base.inventory().loadsByNode(),
-            Map.of("a", new Inventory(List.of(), List.of(), history, 0, 10), "b", createReply(5)),
-            Map.of(),
-            Map.of());
-    RestoredWorkers restored = new RestoredWorkers(state, inventory, state);
+            Map.of("b", Map.of(1L, BucketSet.of(IntStream.of(0)))), replies, Map.of(), Map.of());
+    return new RestoredWorkers(state, inventory, state);
+  }
 
-    ExpectedFailure.assertBugShows(
-        562, "Expecting empty", () -> assertThat(restored.findForeignWorkers()).isEmpty());
+  private static CatalogState createState(long confirmedVersion, List<String> replacedIds) {
+    Placement placement =
+        Placement.create(NODE_IDS.stream().map(id -> new Placement.Node(id, id, 1)).toList());
+    return CatalogState.EMPTY.applyChanges(
+        List.of(
+            new Change.Initialize(placement, User.createAdministrator("admin", "")),
+            new Change.ConfirmRemoval(confirmedVersion, NODE_IDS),
+            new Change.ReplaceNodes(replacedIds)));
   }
 
   private static RestoredWorkers compareWorkers(
       Map<Long, BucketSet> unusedLoads, List<String> replacedIds) {
-    Placement placement =
-        Placement.create(NODE_IDS.stream().map(id -> new Placement.Node(id, id, 1)).toList());
-    CatalogState state =
-        CatalogState.EMPTY.applyChanges(
-            List.of(
-                new Change.Initialize(placement, User.createAdministrator("admin", "")),
-                new Change.ConfirmRemoval(9, NODE_IDS),
-                new Change.ReplaceNodes(replacedIds)));
+    CatalogState state = createState(9, replacedIds);
     ClusterInventory inventory =
         new ClusterInventory(
             Map.of("a", Map.of(), "b", unusedLoads),
