@@ -2,16 +2,19 @@ package dev.trivet.io;
 
 import java.net.InetSocketAddress;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Resolves host names again, so that a node is found after its name has moved to another machine. A
- * dial uses the last result, so a name server that is slow or down delays no connection.
+ * dial uses the last result if the name server is slow or down.
  */
 final class AddressRefresher {
+  private static final long LOOKUP_TIMEOUT_MILLIS = 500;
+
   private final Map<String, InetSocketAddress> addresses;
-  private final Set<String> pendingNodeIds = ConcurrentHashMap.newKeySet();
+  private final Map<String, CompletableFuture<Void>> pendingLookups = new ConcurrentHashMap<>();
 
   AddressRefresher(Map<String, InetSocketAddress> addresses) {
     this.addresses = addresses;
@@ -25,18 +28,25 @@ final class AddressRefresher {
         : current;
   }
 
-  /** Starts a lookup if {@code address} came from a name. Its result is for the next dial. */
-  void refreshAddress(String nodeId, InetSocketAddress address) {
+  /** Starts a lookup if {@code address} came from a name. Completes at its end or its timeout. */
+  CompletableFuture<Void> refreshAddress(String nodeId, InetSocketAddress address) {
     boolean hasName =
         address.isUnresolved()
             || !address.getHostString().equals(address.getAddress().getHostAddress());
-    if (hasName && pendingNodeIds.add(nodeId)) {
-      // A lookup blocks in native code, where a virtual thread would hold its carrier.
-      Thread.ofPlatform().daemon().name("address-lookup").start(() -> resolveName(nodeId, address));
+    if (!hasName) {
+      return CompletableFuture.completedFuture(null);
     }
+    CompletableFuture<Void> lookup = new CompletableFuture<>();
+    CompletableFuture<Void> pending = pendingLookups.putIfAbsent(nodeId, lookup);
+    if (pending != null) {
+      return pending;
+    }
+    // A lookup blocks in native code, where a virtual thread would hold its carrier.
+    Thread.ofPlatform().daemon().name("address-lookup").start(() -> resolveName(nodeId, address, lookup));
+    return lookup.completeOnTimeout(null, LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void resolveName(String nodeId, InetSocketAddress previous) {
+  private void resolveName(String nodeId, InetSocketAddress previous, CompletableFuture<Void> lookup) {
     try {
       InetSocketAddress current =
           new InetSocketAddress(previous.getHostString(), previous.getPort());
@@ -44,7 +54,8 @@ final class AddressRefresher {
         addresses.replace(nodeId, previous, current);
       }
     } finally {
-      pendingNodeIds.remove(nodeId);
+      pendingLookups.remove(nodeId, lookup);
+      lookup.complete(null);
     }
   }
 }

@@ -200,7 +200,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     Peer dialedPeer = requireNonNull(peer);
     verifyProof(welcome, network.getConfig().credential());
     if (welcome.name().equals(getRefusalName(dialedPeer.getNodeId()))) {
-      network.getRefusingIds().add(dialedPeer.getNodeId());
+      network.recordRefusal(dialedPeer.getNodeId());
       closeWithReason("another process has replaced this one");
       return;
     }

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class Network implements AutoCloseable {
   private final AddressRefresher addressRefresher = new AddressRefresher(addresses);
   private final DuplicateNodeGuard duplicates = new DuplicateNodeGuard();
   private final Set<String> refusingIds = ConcurrentHashMap.newKeySet();
+  private final AtomicLong refusalCount = new AtomicLong();
   private volatile BiPredicate<String, Long> dialerCheck = (_, _) -> true;
   private final FaultyWire wire;
   private final WakeupModerator moderator;
@@ -163,6 +165,15 @@ final class Network implements AutoCloseable {
   /** Returns the nodes whose check of dialers has refused this process in their last handshake. */
   Set<String> getRefusingIds() {
     return refusingIds;
+  }
+
+  void recordRefusal(String nodeId) {
+    refusalCount.incrementAndGet();
+    refusingIds.add(nodeId);
+  }
+
+  long getRefusalCount() {
+    return refusalCount.get();
   }
 
   /** Returns false if {@code incarnation} is a second process of a node that is connected. */
@@ -286,8 +297,20 @@ final class Network implements AutoCloseable {
       failPeer(peer, closed ? "the local transport is closed" : "its address is unknown");
       return;
     }
-    if (!peer.getNodeId().equals(config.nodeId())) {
-      addressRefresher.refreshAddress(peer.getNodeId(), address);
+    if (peer.getNodeId().equals(config.nodeId())) {
+      connectPeer(peer, address);
+      return;
+    }
+    // A replaced process may still listen at the last address of the name.
+    var _ =
+        addressRefresher
+            .refreshAddress(peer.getNodeId(), address)
+            .thenRun(() -> connectPeer(peer, addresses.getOrDefault(peer.getNodeId(), address)));
+  }
+
+  private void connectPeer(Peer peer, InetSocketAddress address) {
+    if (peer.isConnected() || !peer.equals(peers.get(peer.getNodeId()))) {
+      return;
     }
     new Bootstrap()
         .group(eventLoops)

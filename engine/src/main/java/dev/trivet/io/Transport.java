@@ -113,6 +113,11 @@ public final class Transport implements AutoCloseable {
     return !network.getRefusingIds().isEmpty();
   }
 
+  /** Returns the number of handshakes in which another node has refused this process. */
+  public long getRefusalCount() {
+    return network.getRefusalCount();
+  }
+
   /** Returns the incarnation of a connected node, or 0. */
   public long getPeerIncarnation(String nodeId) {
     Peer peer = network.findPeer(nodeId);

@@ -34,6 +34,20 @@ class NodeIdentityTest {
     assertThat(client.countConnections()).isEqualTo(1);
   }
 
+  /** Each attempt starts with the outdated address, and only a lookup's timeout fails it. */
+  @Test
+  void dialUsesTheResultOfItsOwnLookup() throws UnknownHostException {
+    InetAddress outdated = InetAddress.getByAddress("localhost", new byte[] {127, 0, 0, 2});
+    boolean isConnected = false;
+    for (int attempt = 0; attempt < 20 && !isConnected; attempt++) {
+      Transport client = network.addNode("client-" + attempt);
+      client.setAddress("server", new InetSocketAddress(outdated, server.getAddress().getPort()));
+      isConnected = Futures.await(client.call("server", new Greet()).exceptionally(_ -> false));
+    }
+
+    assertThat(isConnected).isTrue();
+  }
+
   @Test
   void secondProcessOfANodeIsRefusedOnceTheFirstHasReturned() {
     Transport first = network.addNode("worker");

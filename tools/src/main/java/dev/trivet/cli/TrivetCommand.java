@@ -4,6 +4,7 @@ import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
+import java.security.Security;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,6 +48,8 @@ public final class TrivetCommand {
         System.exit(CommandLine.ExitCode.USAGE);
       }
     }
+    // The JVM's own cache would name a replaced machine for 30 s after its host name has moved.
+    Security.setProperty("networkaddress.cache.ttl", "1");
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Credential;
 import dev.trivet.io.Futures;
@@ -134,6 +135,31 @@ class ReplacedCoordinatorTest extends LoadFixture {
         });
     cluster.killNode(peer.getNodeId());
     InProcessCluster.waitUntil("the refusal has ended", () -> !refused.isRefused());
+  }
+
+  /** Its successor may have stored entries that only the stopped coordinator has too. */
+  @Test
+  void readmittedProcessAbstainsUntilAllOthersHaveAnswered() {
+    startCluster(3, 1);
+    cluster.killNode("coordinator-2");
+    Transport refused = cluster.getNode(COORDINATOR).getTransport();
+    Transport peer = cluster.getNode("coordinator-1").getTransport();
+    peer.setDialerCheck((nodeId, _) -> !nodeId.equals(COORDINATOR));
+    peer.setAddress(COORDINATOR, cluster.getNode("worker-0").getTransport().getAddress());
+    InProcessCluster.waitUntil(
+        "it is refused",
+        () -> {
+          peer.disconnect(COORDINATOR, "its address has changed");
+          return refused.isRefused();
+        });
+
+    peer.setDialerCheck((_, _) -> true);
+    peer.setAddress(COORDINATOR, refused.getAddress());
+
+    RaftCatalog catalog = (RaftCatalog) cluster.getCoordinator(COORDINATOR).getCatalog();
+    InProcessCluster.waitUntil("it abstains", catalog::isAbstaining);
+    restartNode("coordinator-2");
+    createTable(COORDINATOR, "t");
   }
 
   @Test

@@ -132,7 +132,7 @@ final class MemberSupervisor implements AutoCloseable {
       return;
     }
     Corruption current = corruption;
-    if (current != null && !hasPeerWithCatalog(current)) {
+    if (transport.isRefused() || (current != null && !hasPeerWithCatalog(current))) {
       return;
     }
     disk.replaceFile(PROBE_FILE_NAME, new byte[PROBE_BYTES], new IoAccount());

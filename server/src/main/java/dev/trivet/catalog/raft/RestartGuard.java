@@ -69,6 +69,7 @@ public final class RestartGuard {
   private final Supplier<LogSummary> summaries;
   private final List<String> peerIds;
   private final Duration timeout;
+  private final long initialRefusalCount;
   private final Map<String, LogPosition> positions = new HashMap<>();
   private final CompletableFuture<LogPosition> floor = new CompletableFuture<>();
   private final Map<String, SenderTerm> checkedSenders = new ConcurrentHashMap<>();
@@ -86,6 +87,7 @@ public final class RestartGuard {
     this.summaries = summaries;
     this.peerIds = peerIds;
     this.timeout = timeout;
+    initialRefusalCount = transport.getRefusalCount();
   }
 
   /**
@@ -138,6 +140,14 @@ public final class RestartGuard {
   /** Returns the error of a peer that has another history. */
   Optional<String> findConflict() {
     return conflictsByPeerId.values().stream().findAny();
+  }
+
+  /**
+   * Returns whether a node has since refused this process as replaced. Another process may then
+   * have voted and acknowledged entries under this node id, so the member needs a new floor.
+   */
+  boolean isOutdated() {
+    return transport.getRefusalCount() != initialRefusalCount;
   }
 
   boolean isAbstaining() {
@@ -235,6 +245,9 @@ public final class RestartGuard {
 
   /** Waits briefly, so that the first election of a starting cluster is not wasted. */
   private LogPosition awaitFloor() {
+    if (isOutdated()) {
+      throw createRefusal("another process has used its node_id");
+    }
     return Futures.await(floor.copy(), timeout);
   }
 
