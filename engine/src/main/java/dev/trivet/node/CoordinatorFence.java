@@ -2,6 +2,7 @@ package dev.trivet.node;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.DirectoryIdentity;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
@@ -43,7 +44,7 @@ final class CoordinatorFence implements AutoCloseable {
   /** To a coordinator, so that a node on an empty or old disk refuses the same processes. */
   record GetProcesses() implements Request<Processes> {}
 
-  private final List<Disk> disks;
+  private final Map<Disk, DirectoryIdentity> identities = new HashMap<>();
   private final Transport transport;
   private final List<String> coordinatorIds;
   private final long timeoutTicks;
@@ -69,7 +70,7 @@ final class CoordinatorFence implements AutoCloseable {
   private int writeDelayTickCount;
 
   CoordinatorFence(NodeConfig config, List<Disk> disks, Transport transport) {
-    this.disks = disks;
+    disks.forEach(disk -> identities.put(disk, new DirectoryIdentity(disk)));
     this.transport = transport;
     coordinatorIds = config.getCoordinatorIds();
     NodeConfig.Timing timing = config.timing();
@@ -163,11 +164,19 @@ final class CoordinatorFence implements AutoCloseable {
     Processes processes = advanceTick();
     if (writeDelayTickCount > 0) {
       writeDelayTickCount--;
-    } else if (processes.equals(saved) || RecordFiles.tryWriteCopies(disks, FILE_NAME, processes)) {
+    } else if (processes.equals(saved) || RecordFiles.tryWriteCopies(listOriginalDisks(), FILE_NAME, processes)) {
       saved = processes;
     } else {
       writeDelayTickCount = WRITE_RETRY_TICK_COUNT;
     }
+  }
+
+  /** A disk that was mounted after the start has its own list, which this process has not read. */
+  private List<Disk> listOriginalDisks() {
+    return identities.entrySet().stream()
+        .filter(identity -> !identity.getValue().hasChanged())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private synchronized Processes advanceTick() {

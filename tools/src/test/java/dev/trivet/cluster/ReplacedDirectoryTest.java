@@ -2,20 +2,26 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.cluster.ReplacedCoordinatorTest.ProcessId;
+import dev.trivet.cluster.ReplacedCoordinatorTest.Processes;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Disk;
 import dev.trivet.node.NodeState;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.HistoryFile;
+import dev.trivet.storage.RecordFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** Another cluster's disk appears at the data directory of a running node, as by a late mount. */
 class ReplacedDirectoryTest extends LoadFixture {
+  private static final String PROCESSES_FILE_NAME = "coordinator-processes";
   private static final CatalogHistory OTHER_HISTORY =
       CatalogHistory.EMPTY.withEntry(CatalogHistory.MIN_ID_OFFSET, 1);
 
@@ -52,6 +58,26 @@ class ReplacedDirectoryTest extends LoadFixture {
 
     assertFails(SqlState.CANNOT_CONNECT_NOW, "mounted over", () -> openSnapshot(COORDINATOR));
     assertThat(new HistoryFile(List.of(other)).getHistory()).isEqualTo(OTHER_HISTORY);
+  }
+
+  @Test
+  void coordinatorKeepsTheOtherClustersListOfProcesses() throws IOException {
+    startCluster(3, 1);
+    Disk other = replaceRunningDirectory(COORDINATOR);
+    String nodeId = "coordinator-1";
+    ProcessId killed = new ProcessId(nodeId, cluster.getNode(nodeId).getTransport().getIncarnation());
+    Disk workerDisk = cluster.getNode("worker-0").getDisks().getFirst();
+    Supplier<Processes> readProcesses =
+        () -> RecordFiles.readRecord(workerDisk, PROCESSES_FILE_NAME, Processes.class).orElse(new Processes(Set.of(), Set.of()));
+    InProcessCluster.waitUntil("the process is recorded", () -> readProcesses.get().current().contains(killed));
+
+    cluster.killNode(nodeId);
+    cluster.startNode(nodeId);
+
+    InProcessCluster.waitUntil("the replacement is recorded", () -> readProcesses.get().replaced().contains(killed));
+    ProcessId restarted = new ProcessId(nodeId, cluster.getNode(nodeId).getTransport().getIncarnation());
+    assertThat(RecordFiles.readRecord(other, PROCESSES_FILE_NAME, Processes.class).stream())
+        .noneMatch(processes -> processes.current().contains(restarted));
   }
 
   /** Uses a symbolic link, because that can be replaced atomically. */
