@@ -3,6 +3,8 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
@@ -85,6 +87,27 @@ class FailureAttributionTest extends LoadFixture {
       client.execute("INSERT INTO t VALUES (2)");
       client.assertRows("SELECT id FROM t", "2");
     }
+  }
+
+  @Test
+  void actionIsRepeatedIfAWorkerHasReconnectedDuringIt() {
+    startCluster(InProcessOptions.ofWorkers(1));
+    Membership membership = cluster.getCoordinator(COORDINATOR).getMembership();
+    AtomicInteger attemptCount = new AtomicInteger();
+
+    int result =
+        new FailureDiagnoser(cluster.getNode(COORDINATOR), membership)
+            .callWithConfirmedView(
+                () -> {
+                  if (attemptCount.incrementAndGet() == 1) {
+                    cluster.getNode(COORDINATOR).getTransport().disconnect("worker-0", "the coordinator was paused");
+                    InProcessCluster.waitUntil("worker-0 is up", () -> membership.isUp("worker-0"));
+                    throw new TrivetException(SqlState.CONNECTION_FAILURE, "worker-0 is down");
+                  }
+                  return attemptCount.get();
+                });
+
+    assertThat(result).isEqualTo(2);
   }
 
   @Test

@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
  */
 public final class FailureDiagnoser {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int MAX_RECONNECT_RETRY_COUNT = 3;
 
   /** To another coordinator: returns the workers beyond {@code knownIds} that answer its ping. */
   record FindOtherWorkers(Set<String> knownIds) implements Request<List<String>> {}
@@ -61,15 +62,22 @@ public final class FailureDiagnoser {
    * view; without that, the error says that this coordinator is cut off.
    */
   public <T> T callWithConfirmedView(Supplier<T> action) {
-    while (true) {
-      Set<String> upIds = getUpIds();
-      try {
-        return action.get();
-      } catch (TrivetException e) {
-        Futures.checkInterrupted();
-        awaitConfirmedView();
-        if (upIds.containsAll(getUpIds())) {
-          throw e;
+    for (int attempt = 1; ; attempt++) {
+      Set<String> failedIds = ConcurrentHashMap.newKeySet();
+      try (var _ = membership.addFailureListener(worker -> failedIds.add(worker.getNodeId()))) {
+        Set<String> upIds = new HashSet<>(getUpIds());
+        try {
+          return action.get();
+        } catch (TrivetException e) {
+          Futures.checkInterrupted();
+          awaitConfirmedView();
+          // After this coordinator's own pause, the workers fail and return within one attempt.
+          if (attempt <= MAX_RECONNECT_RETRY_COUNT) {
+            upIds.removeAll(failedIds);
+          }
+          if (upIds.containsAll(getUpIds())) {
+            throw e;
+          }
         }
       }
     }
