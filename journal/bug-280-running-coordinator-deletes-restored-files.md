@@ -19,9 +19,16 @@ missing, they only keep their unused files.
 **Cost.** Such a commit syncs one more small file on each worker, waits for two, and adds a catalog entry. It was not
 timed. A slow worker adds up to 100 ms.
 
-**What remains.** A removal leaves no evidence if fewer than two workers can store it, because they are down or full, or
-if its coordinator dies first. Until the next one, restored workers then have the same files as workers that were down
-since that commit. `ForeignDirectoryTest.restoredWorkersAreNoticedAfterADropThatOnlyOneRecorded` is an expected failure.
+**Removals that fewer than two workers stored,** because they were down or full or the coordinator died, left no
+evidence. Now one worker's record is confirmed too, the removing entry itself sets a target version, and the leader
+records that on the other workers when it can (`RemovalDistributor`). A worker below the target keeps its unused files
+while any section is on no running worker, which protects the sources of a merge. If that section is lost for good, such
+a worker frees no space until the damaged table is dropped. A full disk keeps the version in memory, so a drop still frees it.
+
+Workers that are restored before any of them has recorded a drop have lost nothing that they confirmed. If no row is
+missing, they equal workers that were down, and the acknowledged drop takes effect. `ForeignDirectoryTest` has
+`restoredWorkersAreNoticedAfterADropThatOnlyOneRecorded`, `restoredWorkersAreNoticedAfterADropThatOnlyTheLeaderRecorded`
+and `unrecordedRemovalDeletesNoRestoredFileWhileRowsAreMissing`, which fail without this part.
 
 **Test.** In `ForeignDirectoryTest`: `coordinatorThatRunsDuringARestoreDeletesNoRestoredFile`,
 `coordinatorThatRanDuringTheBackupDeletesNoRestoredFile` and `restoredSourcesOfARewriteOutlastACommitAndALateWorker`.

@@ -7,11 +7,12 @@ the two returned, all reads gave 55000, also after the third was retired.
 
 **Cause.** Only one running worker knew of the confirmed start, as after the restore of bug 281.
 
-**Fix.** A worker that took no part in the last removal is not foreign if all members that did are running and intact.
-So the refusal ends once the dead worker is retired or replaced.
+**Fix.** A worker that took no part in a later removal is not foreign, if no worker has lost a version that it
+[confirmed](bug-600-exemption-hides-a-restore.md) and at most one member that did take part is down. That one may have
+been restored, but would then be a single old disk, which catches up. Reads and commits continue.
 
-**What remains.** Until then the refusal stays, because the dead worker may have been restored too. The tester's script
-fails on that first read.
+**Cost.** The returned workers keep their unused files until the dead one returns, retires or has a substitute.
 
-**Test.** The second case of `ForeignDirectoryTest.missedRemovalAndALostDiskAreNoSignOfARestore`.
-`RestoredWorkersTest.workerThatMissedAStartIsNotForeignWhileAnotherIsDown` is an expected failure.
+**Test.** The second case of `ForeignDirectoryTest.missedRemovalAndALostDiskAreNoSignOfARestore`,
+`readsContinueAfterAMissedStartWhileAnotherWorkerIsDown`, and
+`RestoredWorkersTest.workerThatMissedAStartIsNotForeignWhileAnotherIsDown`.
