@@ -42,11 +42,15 @@ final class AddressRefresher {
       return pending;
     }
     // A lookup blocks in native code, where a virtual thread would hold its carrier.
-    Thread.ofPlatform().daemon().name("address-lookup").start(() -> resolveName(nodeId, address, lookup));
+    Thread.ofPlatform()
+        .daemon()
+        .name("address-lookup")
+        .start(() -> resolveName(nodeId, address, lookup));
     return lookup.completeOnTimeout(null, LOOKUP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private void resolveName(String nodeId, InetSocketAddress previous, CompletableFuture<Void> lookup) {
+  private void resolveName(
+      String nodeId, InetSocketAddress previous, CompletableFuture<Void> lookup) {
     try {
       InetSocketAddress current =
           new InetSocketAddress(previous.getHostString(), previous.getPort());

@@ -164,7 +164,8 @@ final class CoordinatorFence implements AutoCloseable {
     Processes processes = advanceTick();
     if (writeDelayTickCount > 0) {
       writeDelayTickCount--;
-    } else if (processes.equals(saved) || RecordFiles.tryWriteCopies(listOriginalDisks(), FILE_NAME, processes)) {
+    } else if (processes.equals(saved)
+        || RecordFiles.tryWriteCopies(listOriginalDisks(), FILE_NAME, processes)) {
       saved = processes;
     } else {
       writeDelayTickCount = WRITE_RETRY_TICK_COUNT;

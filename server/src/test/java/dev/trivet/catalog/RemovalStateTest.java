@@ -30,7 +30,20 @@ class RemovalStateTest {
     ConfirmRemoval removal = new ConfirmRemoval(9, List.of("a", "b"));
     byte[] bytes =
         Serialization.toBytes(
-            new EarlierState(10, CatalogHistory.EMPTY, List.of(), null, none, none, none, none, none, List.of(), none, removal, false));
+            new EarlierState(
+                10,
+                CatalogHistory.EMPTY,
+                List.of(),
+                null,
+                none,
+                none,
+                none,
+                none,
+                none,
+                List.of(),
+                none,
+                removal,
+                false));
 
     assertThat(Serialization.fromBytes(bytes, CatalogState.class).removals())
         .isEqualTo(new RemovalState(9, List.of("a", "b"), Map.of(), 9));

@@ -100,7 +100,10 @@ class FailureAttributionTest extends LoadFixture {
             .callWithConfirmedView(
                 () -> {
                   if (attemptCount.incrementAndGet() == 1) {
-                    cluster.getNode(COORDINATOR).getTransport().disconnect("worker-0", "the coordinator was paused");
+                    cluster
+                        .getNode(COORDINATOR)
+                        .getTransport()
+                        .disconnect("worker-0", "the coordinator was paused");
                     InProcessCluster.waitUntil("worker-0 is up", () -> membership.isUp("worker-0"));
                     throw new TrivetException(SqlState.CONNECTION_FAILURE, "worker-0 is down");
                   }

@@ -526,25 +526,25 @@ class ForeignDirectoryTest extends LoadFixture {
   }
 
   private void restartCoordinatorAfterTwoSubstitutions() {
-      Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
-      InProcessCluster.waitUntil(
-          "both have substitutes",
-          () -> catalog.getLocalState().placement().replacedNodeIds().size() == 2);
-      List<Long> confirmedStarts = catalog.getLocalState().history().listConfirmedStarts();
-      cluster.killNode(COORDINATOR);
-      cluster.startNode(COORDINATOR);
-      // The substitutes stay catching_up: both replicas of some buckets are down.
-      InProcessCluster.waitUntil(
-          "the start is confirmed",
-          () ->
-              cluster.getCoordinator(COORDINATOR).getStatus().state() == NodeState.READY
-                  && !confirmedStarts.containsAll(
-                      cluster
-                          .getCoordinator(COORDINATOR)
-                          .getCatalog()
-                          .getLocalState()
-                          .history()
-                          .listConfirmedStarts()));
+    Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+    InProcessCluster.waitUntil(
+        "both have substitutes",
+        () -> catalog.getLocalState().placement().replacedNodeIds().size() == 2);
+    List<Long> confirmedStarts = catalog.getLocalState().history().listConfirmedStarts();
+    cluster.killNode(COORDINATOR);
+    cluster.startNode(COORDINATOR);
+    // The substitutes stay catching_up: both replicas of some buckets are down.
+    InProcessCluster.waitUntil(
+        "the start is confirmed",
+        () ->
+            cluster.getCoordinator(COORDINATOR).getStatus().state() == NodeState.READY
+                && !confirmedStarts.containsAll(
+                    cluster
+                        .getCoordinator(COORDINATOR)
+                        .getCatalog()
+                        .getLocalState()
+                        .history()
+                        .listConfirmedStarts()));
   }
 
   /** Only a round gives the workers an empty entry; the second proves that a round has ended. */

@@ -65,17 +65,23 @@ class ReplacedDirectoryTest extends LoadFixture {
     startCluster(3, 1);
     Disk other = replaceRunningDirectory(COORDINATOR);
     String nodeId = "coordinator-1";
-    ProcessId killed = new ProcessId(nodeId, cluster.getNode(nodeId).getTransport().getIncarnation());
+    ProcessId killed =
+        new ProcessId(nodeId, cluster.getNode(nodeId).getTransport().getIncarnation());
     Disk workerDisk = cluster.getNode("worker-0").getDisks().getFirst();
     Supplier<Processes> readProcesses =
-        () -> RecordFiles.readRecord(workerDisk, PROCESSES_FILE_NAME, Processes.class).orElse(new Processes(Set.of(), Set.of()));
-    InProcessCluster.waitUntil("the process is recorded", () -> readProcesses.get().current().contains(killed));
+        () ->
+            RecordFiles.readRecord(workerDisk, PROCESSES_FILE_NAME, Processes.class)
+                .orElse(new Processes(Set.of(), Set.of()));
+    InProcessCluster.waitUntil(
+        "the process is recorded", () -> readProcesses.get().current().contains(killed));
 
     cluster.killNode(nodeId);
     cluster.startNode(nodeId);
 
-    InProcessCluster.waitUntil("the replacement is recorded", () -> readProcesses.get().replaced().contains(killed));
-    ProcessId restarted = new ProcessId(nodeId, cluster.getNode(nodeId).getTransport().getIncarnation());
+    InProcessCluster.waitUntil(
+        "the replacement is recorded", () -> readProcesses.get().replaced().contains(killed));
+    ProcessId restarted =
+        new ProcessId(nodeId, cluster.getNode(nodeId).getTransport().getIncarnation());
     assertThat(RecordFiles.readRecord(other, PROCESSES_FILE_NAME, Processes.class).stream())
         .noneMatch(processes -> processes.current().contains(restarted));
   }

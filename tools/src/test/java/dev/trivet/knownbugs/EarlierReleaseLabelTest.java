@@ -2,9 +2,9 @@ package dev.trivet.knownbugs;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.CatalogState.LabelCommit;
-import dev.trivet.catalog.RemovalState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.RemovalState;
 import dev.trivet.storage.CatalogHistory;
 import java.util.List;
 import java.util.Map;

@@ -158,7 +158,10 @@ final class RaftMember implements AutoCloseable {
    * Returns whether the storage has failed or is obsolete, or Ratis has shut down. All are final.
    */
   boolean hasFailed() {
-    return stateMachine.hasStorageFailed() || isLogObsolete || guard.isOutdated() || !division.getInfo().isAlive();
+    return stateMachine.hasStorageFailed()
+        || isLogObsolete
+        || guard.isOutdated()
+        || !division.getInfo().isAlive();
   }
 
   /** Returns whether a peer has a catalog, while this member's log has only elections. */

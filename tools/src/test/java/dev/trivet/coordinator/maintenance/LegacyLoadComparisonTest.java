@@ -3,8 +3,8 @@ package dev.trivet.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.catalog.RemovalState;
 import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.RemovalState;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;

@@ -45,7 +45,8 @@ class RestoredWorkersTest {
   @Test
   void lossOfAnEarlierConfirmationIsForeignWhetherAnotherIsDownOrEmpty() {
     assertThat(compareAfterStart(9, Map.of()).findForeignWorkers()).containsExactly("b");
-    RestoredWorkers restored = compareAfterStart(9, Map.of("a", createReply(0), "c", createReply(0)));
+    RestoredWorkers restored =
+        compareAfterStart(9, Map.of("a", createReply(0), "c", createReply(0)));
 
     assertThat(restored.findForeignWorkers()).containsExactly("b");
     assertThat(restored.findLaggingWorkers()).doesNotContain("b");
