@@ -35,6 +35,11 @@ public final class Casts {
     return ScopedValue.where(LITERAL_ZONE, zone).call(step);
   }
 
+  /** Returns the zone of {@link #parseLiteralsIn}, or else {@code sessionZone}. */
+  public static ZoneId getLiteralZone(ZoneId sessionZone) {
+    return LITERAL_ZONE.orElse(sessionZone);
+  }
+
   /** Resolves {@code CAST(argument AS type)}. */
   public static Expression castExplicitly(Expression argument, DataType type, ZoneId zone) {
     DataType source = argument.type();
@@ -142,7 +147,7 @@ public final class Casts {
       DataType parsedType =
           type.kind() == Kind.DECIMAL ? CommonTypes.getDecimalType(literal) : type;
       String text = String.valueOf(literal.bytesValue());
-      return convert(new TextFormat(parsedType, LITERAL_ZONE.orElse(zone)).parse(text), type, zone);
+      return convert(new TextFormat(parsedType, getLiteralZone(zone)).parse(text), type, zone);
     }
     if (source.kind() != Kind.UNKNOWN && !zone.normalized().equals(ZoneOffset.UTC)) {
       if (source.kind() == Kind.TIMESTAMPTZ) {

@@ -51,7 +51,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     RowCursor rows = openCursor(query);
     try {
       if (record.getRowCount() > 0) {
-        context.getAssignments().applyAssignments(context.getSession());
+        context.getAssignments().applyAssignments(context.getSession(), record.getRowCount());
       }
     } catch (RuntimeException error) {
       rows.close();

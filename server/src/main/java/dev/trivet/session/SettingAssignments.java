@@ -6,7 +6,6 @@ import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import java.util.HashSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,13 +17,11 @@ import java.util.TreeMap;
 final class SettingAssignments {
   private final Set<Integer> allowedPositions = new HashSet<>();
   private final SortedMap<Integer, Statement.SetSetting> assignments = new TreeMap<>();
-  private int selectListEnd;
+  private long maxRowCount = Long.MAX_VALUE;
 
   void allowInSelectList(Query query) {
     if (query.body() instanceof QueryBody.SelectBlock block) {
       for (QueryBody.SelectItem item : block.items()) {
-        // A grouping key is evaluated first, and an item must match it.
-        selectListEnd = block.groupingSets().isEmpty() ? item.lastTokenPosition() : 0;
         if (item.expression() instanceof SqlExpression.FunctionCall call) {
           allowedPositions.add(call.position());
         }
@@ -40,17 +37,16 @@ final class SettingAssignments {
     assignments.put(position, assignment);
   }
 
-  Optional<Statement.SetSetting> findLastBefore(String name, int position) {
-    if (position > selectListEnd) {
-      // The clauses after the select list are evaluated before it.
-      return Optional.empty();
-    }
-    return assignments.headMap(position).reversed().values().stream()
-        .filter(assignment -> assignment.name().equalsIgnoreCase(name))
-        .findFirst();
+  void limitRowCount(long maxRowCount) {
+    this.maxRowCount = maxRowCount;
   }
 
-  void applyAssignments(SessionState session) {
+  /** Applies the assignments of a query that has returned {@code rowCount} rows, at least one. */
+  void applyAssignments(SessionState session, long rowCount) {
+    if (rowCount > maxRowCount) {
+      throw SqlException.unsupported(
+          "an expression that reads a setting both before and after set_config changes it", 0);
+    }
     assignments.values().forEach(new SessionCommands(session)::execute);
   }
 }

@@ -179,18 +179,19 @@ final class StatementContext implements SessionContext, AutoCloseable {
   @Override
   public String assignSetting(Statement.SetSetting assignment, int position) {
     assignments.addAssignment(assignment, position);
-    return resolveValue(assignment);
-  }
-
-  @Override
-  public Optional<String> findAssignedSetting(String name, int position) {
-    return assignments.findLastBefore(name, position).map(this::resolveValue);
-  }
-
-  private String resolveValue(Statement.SetSetting assignment) {
     return session
         .settings()
         .resolveValue(SettingDefinitions.getSetting(assignment.name()), assignment.value());
+  }
+
+  @Override
+  public void limitAssigningRows(long maxRowCount) {
+    assignments.limitRowCount(maxRowCount);
+  }
+
+  @Override
+  public ZoneId parseTimeZone(String value) {
+    return SettingValues.parseZone(value);
   }
 
   @Override

@@ -64,16 +64,6 @@ class OpenBugsTest extends SqlClientTestBase {
   }
 
   @Test
-  void groupedQuerySeesAnEarlierSetConfig() {
-    String query =
-        """
-        SELECT set_config('statement_timeout', '1min', true), current_setting('statement_timeout')
-        FROM generate_series(1, 1) n GROUP BY n
-        """;
-    assertBugShows(472, "1min\\|30min", () -> client.assertRows(query, "1min|1min"));
-  }
-
-  @Test
   void joinKeyRaisesNoErrorOnARowThatAnInequalityOfItsTablesRemoves() throws SQLException {
     client.execute(
         "CREATE TABLE unequal_codes AS SELECT * FROM (VALUES (1, '2'), (2, 'x')) v (id, code)");

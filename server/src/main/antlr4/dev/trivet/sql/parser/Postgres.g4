@@ -123,7 +123,7 @@ query
   ;
 
 withClause: 'with' commonTable (',' commonTable)*;
-commonTable: identifier nameList? 'as' ('not'? 'materialized')? '(' query ')';
+commonTable: identifier nameList? 'as' (not='not'? materialized='materialized')? '(' query ')';
 setOperator: ('union' | 'except') quantifier?;
 intersectOperator: 'intersect' quantifier?;
 quantifier: all='all' | 'distinct';

@@ -30,6 +30,7 @@ final class BindContext {
   private final CatalogSnapshot snapshot;
   private final SessionContext session;
   private final Parameters parameters;
+  private final StatementSettings settings;
   private final Typing typing;
   private final PlanContext plans;
   private final Set<String> relationNames = new HashSet<>();
@@ -40,7 +41,6 @@ final class BindContext {
   private BiFunction<Table, Relation, Relation> tableEditor = (_, relation) -> relation;
   private @Nullable View currentView;
   private int nestingDepth;
-  private int aggregateDepth;
   private boolean readsCatalog;
   private boolean needsVirtualRows = true;
 
@@ -54,7 +54,8 @@ final class BindContext {
     this.snapshot = snapshot;
     this.session = session;
     this.parameters = parameters;
-    this.typing = new Typing(session.getTimeZone(), parameters, writtenForms, plans);
+    this.settings = new StatementSettings(session);
+    this.typing = new Typing(session.getTimeZone(), settings, parameters, writtenForms, plans);
   }
 
   /** Returns the context for another binding of the same statement. */
@@ -113,6 +114,9 @@ final class BindContext {
   /** Records that the text names {@code column} or calls its aggregate, and returns it. */
   Column addReference(Column column) {
     references.add(column);
+    if (!typing.getBarriers().containsColumn(column)) {
+      getSettingAccesses().addReference(column);
+    }
     return column;
   }
 
@@ -161,22 +165,12 @@ final class BindContext {
     }
   }
 
-  /** Binds an aggregate or a window call, whose operands precede every {@code set_config}. */
-  <T> T bindBeforeSelectList(Supplier<T> step) {
-    aggregateDepth++;
-    try {
-      return step.get();
-    } finally {
-      aggregateDepth--;
-    }
+  StatementSettings getSettings() {
+    return settings;
   }
 
-  /** Returns a setting as the expression at {@code position} sees it. */
-  Optional<String> findSetting(String name, int position) {
-    return session
-        .findAssignedSetting(name, position)
-        .filter(_ -> aggregateDepth == 0 && currentView == null)
-        .or(() -> session.findSetting(name));
+  SettingAccesses getSettingAccesses() {
+    return settings.getAccesses();
   }
 
   boolean needsVirtualRows() {

@@ -33,6 +33,7 @@ public final class Binder {
   }
 
   public BoundQuery bindQuery(Query query) {
+    context.getSettings().prepareBinding(query, context);
     Relation relation = new QueryBinder(context).bindQuery(query, Scope.EMPTY);
     PlanNode root = finishPlan(relation);
     if (!relation.resultOrder().isEmpty()

@@ -1,7 +1,5 @@
 package dev.trivet.sql.binder;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.aggregation.AggregateFunctions;
@@ -97,11 +95,10 @@ final class CallBinder {
       throw SqlException.unsupported(name + " outside a FROM clause", call.position());
     }
     if (call.window() != null) {
-      return context.bindBeforeSelectList(
-          () -> bindWindowCall(call, requireNonNull(call.window())));
+      return bindWindowCall(call, call.window());
     }
     if (AggregateFunctions.isAggregate(name)) {
-      return context.bindBeforeSelectList(() -> bindAggregate(call));
+      return bindAggregate(call);
     }
     if (WindowFunctions.isWindowFunction(name)) {
       throw call.withinGroup()

@@ -65,9 +65,11 @@ final class ExpressionBinder {
 
   Expression bind(SqlExpression syntax) {
     try {
+      int firstAccessIndex = context.getSettingAccesses().getCount();
       Expression bound =
           context.bindNested(
               syntax.position(), () -> locateErrors(syntax, () -> bindNodeOrKey(syntax)));
+      context.getSettingAccesses().addTerm(bound, this, firstAccessIndex);
       if (scope.calls() != null) {
         context.getWrittenForms().recordWritten(bound);
       }

@@ -70,13 +70,18 @@ final class QueryBinder {
             table.position());
       }
       context.getPlans().countTable();
+      int firstAccessIndex = context.getSettingAccesses().getCount();
       Relation relation = bindSource(table.query(), scope);
+      if (table.materialized()) {
+        context.getTyping().getBarriers().addColumns(relation);
+      }
       Set<Column> columns = new LinkedHashSet<>(relation.columns());
       Plans.concatenate(relation.order(), relation.resultOrder()).stream()
           .map(SortKey::column)
           .forEach(columns::add);
       PlanNode shared =
           context.getPlans().share(Plans.select(relation.plan(), List.copyOf(columns)));
+      context.getSettingAccesses().addCte(shared, firstAccessIndex);
       List<String> columnNames =
           OutputNames.applyAliases(
               relation.names(), table.columnNames(), table.name(), table.position());

@@ -50,6 +50,7 @@ final class RelationBinder {
             ? scope.commonTables().get(Identifiers.truncateName(name.name()))
             : null;
     if (commonTable != null) {
+      context.getSettingAccesses().addCteUse(commonTable.plan());
       Relation use = commonTable.instantiate(context.getPlans());
       if (!use.columns().equals(commonTable.columns())) {
         // PostgreSQL materializes a CTE with a second use.
@@ -63,7 +64,7 @@ final class RelationBinder {
       if (schema.equals(CATALOG_SCHEMA)) {
         context.markCatalogRead();
       }
-      return createSource(bindVirtualTable(virtual.get()), schema, name);
+      return createSource(bindVirtualTable(virtual.get(), name.name().equals("pg_settings")), schema, name);
     }
     Relation relation =
         findView(name).map(this::bindView).orElseGet(() -> bindTable(resolveTable(name)));
@@ -177,7 +178,7 @@ final class RelationBinder {
         view, query, new QueryBinder(context).bindSource(query, Scope.EMPTY));
   }
 
-  private Relation bindVirtualTable(VirtualTable table) {
+  private Relation bindVirtualTable(VirtualTable table, boolean listsSettings) {
     List<Column> columns = new ArrayList<>();
     for (String name : table.columnNames()) {
       columns.add(context.getPlans().allocate(name, table.columnTypes().get(columns.size())));
@@ -193,10 +194,20 @@ final class RelationBinder {
               row -> {
                 TimeSlice.checkpoint();
                 context.getSession().reserveWorkingBytes(rowBytes);
-                rows.add(row);
+                rows.add(listsSettings ? bindSettingRow(row) : row);
               });
     }
     return Relation.of(new PlanNode.Values(columns, List.copyOf(rows)));
+  }
+
+  /** A {@code row} of {@code pg_settings} starts with a name and its value before the statement. */
+  private List<Expression> bindSettingRow(List<Expression> row) {
+    String value = context.getSettings().readSetting(
+        String.valueOf(((Constant) row.get(0)).bytesValue()),
+        String.valueOf(((Constant) row.get(1)).bytesValue()));
+    List<Expression> bound = new ArrayList<>(row);
+    bound.set(1, Constant.ofString(row.get(1).type(), value));
+    return bound;
   }
 
   private static Source createSource(

@@ -53,6 +53,7 @@ final class SelectBinder {
 
   /** {@code limitInference} infers the parameter types of OFFSET and LIMIT, before the windows'. */
   Relation bind(List<Query.OrderItem> orderItems, Runnable limitInference) {
+    context.getSettingAccesses().removeNullExtendedColumns(source.plan());
     if (parameterizedKeys != null) {
       addParameterizedKeys(parameterizedKeys);
     }
@@ -84,6 +85,15 @@ final class SelectBinder {
     }
     new WindowBinder(context, createBinder("WINDOW"), calls).inferParameterTypes();
 
+    if (context.getSettings().isAssigningBlock(block)) {
+      SettingStages stages = new SettingStages(context, calls);
+      stages.assignStages(source.plan(), groupingSets.stream().flatMap(List::stream).distinct().toList());
+      if (!block.distinct() && SettingStages.needsSort(order, builder.getPlan(), source.resultOrder())) {
+        stages.postponeVolatileItems(
+            list.getValues(), Plans.concatenate(OrderKey.getExpressions(order), distinctKeys));
+      }
+    }
+
     boolean isGrouped =
         !block.groupingSets().isEmpty()
             || block.having() != null
@@ -96,7 +106,9 @@ final class SelectBinder {
         isGrouped ? addGrouping(groupingSets) : UnaryOperator.identity();
     builder.addFilter(rewriter.apply(having));
     WindowPlanner.addWindows(builder, calls.windows(), rewriter, getInputOrder(builder.getPlan()));
-    return addOutputs(list, order, distinctKeys, rewriter);
+    Relation rows = addOutputs(list, order, distinctKeys, rewriter);
+    context.getSettingAccesses().addColumns(calls, list.getValues(), rows.columns());
+    return rows;
   }
 
   /**

@@ -51,7 +51,9 @@ final class SelectList {
       if (item.expression() instanceof SqlExpression.Star star) {
         for (Namespace.NamedColumn column : expandStar(star, binder.getScope())) {
           names.add(column.name());
+          int firstAccessIndex = context.getSettingAccesses().getCount();
           values.add(context.addReference(column.column()));
+          context.getSettingAccesses().addTerm(column.column(), binder, firstAccessIndex);
         }
       } else {
         names.add(

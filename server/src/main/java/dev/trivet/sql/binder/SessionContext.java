@@ -40,9 +40,12 @@ public interface SessionContext {
     throw SqlException.unsupported("set_config", position);
   }
 
-  /** Returns the value that a {@code set_config} before {@code position} gives the setting. */
-  default Optional<String> findAssignedSetting(String name, int position) {
-    return Optional.empty();
+  /** Makes a statement with {@code set_config} fail if it returns over {@code maxRowCount} rows. */
+  default void limitAssigningRows(long maxRowCount) {}
+
+  /** Returns the zone for a valid value of the setting {@code TimeZone}. */
+  default ZoneId parseTimeZone(String value) {
+    return ZoneId.of(value);
   }
 
   VirtualTables getVirtualTables();

@@ -84,7 +84,7 @@ final class SessionFunctions {
       return text;
     }
     String key = text.bytesValue().toString().toLowerCase(Locale.ROOT);
-    Optional<String> value = context.findSetting(key, position);
+    Optional<String> value = session.findSetting(key).map(old -> context.getSettings().readSetting(key, old));
     Constant allowed =
         expressions.evaluate(typing.castToBoolean(missingAllowed, "current_setting"), position);
     if (value.isEmpty() && allowed.equals(Constant.FALSE)) {
@@ -102,12 +102,13 @@ final class SessionFunctions {
     Constant local =
         expressions.evaluate(typing.castToBoolean(arguments.get(2), "set_config"), position);
     // A parameter is NULL while its statement is described.
-    return name == null
-        ? Constant.ofNull(DataType.TEXT)
-        : createText(
-            session.assignSetting(
-                new Statement.SetSetting(name, value, local.equals(Constant.TRUE), false),
-                position));
+    if (name == null) {
+      return Constant.ofNull(DataType.TEXT);
+    }
+    String result = session.assignSetting(
+        new Statement.SetSetting(name, value, local.equals(Constant.TRUE), false), position);
+    context.getSettings().addAssignment(name, result);
+    return createText(result);
   }
 
   private @Nullable String evaluateText(Expression value, int position) {

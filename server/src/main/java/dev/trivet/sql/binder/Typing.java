@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import java.util.function.Function;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ComparisonResolver;
@@ -19,7 +20,8 @@ import java.util.function.Predicate;
 
 /** Resolves calls and casts in the session's time zone, and infers parameter types from them. */
 final class Typing {
-  private final ZoneId zone;
+  private final ZoneId sessionZone;
+  private final StatementSettings settings;
   private final Parameters parameters;
   private final WrittenForms writtenForms;
   private final PlanContext plans;
@@ -33,10 +35,11 @@ final class Typing {
   private boolean hasConditional;
   private boolean addsFoldingMarkers;
 
-  Typing(ZoneId zone, Parameters parameters, WrittenForms writtenForms, PlanContext plans) {
+  Typing(ZoneId sessionZone, StatementSettings settings, Parameters parameters, WrittenForms writtenForms, PlanContext plans) {
     this.plans = plans;
     this.writtenForms = writtenForms;
-    this.zone = zone;
+    this.sessionZone = sessionZone;
+    this.settings = settings;
     this.parameters = parameters;
   }
 
@@ -73,7 +76,7 @@ final class Typing {
   }
 
   Expression resolveCall(String name, List<Expression> arguments) {
-    Expression call = parameters.inferTypes(Functions.resolve(name, arguments, zone));
+    Expression call = resolveInZone(zone -> Functions.resolve(name, arguments, zone));
     writtenForms.recordOperands(call, arguments);
     if (name.equals("nullif")
         && call instanceof Expression.Case choice
@@ -99,6 +102,10 @@ final class Typing {
     return addsFoldingMarkers && FoldingMarkers.isStableCall(name, arguments)
         ? markStable(call, arguments)
         : call;
+  }
+
+  private Expression resolveInZone(Function<ZoneId, Expression> resolver) {
+    return parameters.inferTypes(settings.resolveInZone(sessionZone, resolver));
   }
 
   private Expression finishCoalesce(Expression call, List<Expression> arguments) {
@@ -128,14 +135,14 @@ final class Typing {
   Expression resolveIn(
       Expression argument, List<Expression> values, Predicate<Expression> isUnified) {
     Expression test =
-        parameters.inferTypes(ComparisonResolver.resolveIn(argument, values, isUnified, zone));
+        resolveInZone(zone -> ComparisonResolver.resolveIn(argument, values, isUnified, zone));
     writtenForms.recordOperands(test, values);
     return markList(test, argument, values);
   }
 
   Expression resolveEqualsAny(Expression argument, List<Expression> elements) {
     Expression test =
-        parameters.inferTypes(ComparisonResolver.resolveEqualsAny(argument, elements, zone));
+        resolveInZone(zone -> ComparisonResolver.resolveEqualsAny(argument, elements, zone));
     return markList(test, argument, elements);
   }
 
@@ -149,7 +156,7 @@ final class Typing {
   Expression resolveCase(
       List<Expression> conditions, List<Expression> results, Expression otherwise) {
     Expression resolved =
-        parameters.inferTypes(Functions.resolveCase(conditions, results, otherwise, zone));
+        resolveInZone(zone -> Functions.resolveCase(conditions, results, otherwise, zone));
     hasConditional = true;
     return addsFoldingMarkers
         ? new Expression.Case(
@@ -180,7 +187,7 @@ final class Typing {
   }
 
   private Expression castWithModifiers(Expression argument, DataType type) {
-    Expression result = parameters.inferTypes(Casts.castExplicitly(argument, type, zone));
+    Expression result = resolveInZone(zone -> Casts.castExplicitly(argument, type, zone));
     if (type.precision() == 0 || result instanceof Expression.Cast) {
       return result;
     }
@@ -209,11 +216,11 @@ final class Typing {
   Expression castImplicitly(Expression argument, DataType type) {
     return argument.type().equals(type)
         ? argument
-        : parameters.inferTypes(Casts.castImplicitly(argument, type, zone));
+        : resolveInZone(zone -> Casts.castImplicitly(argument, type, zone));
   }
 
   Expression castForAssignment(Expression argument, DataType type, String columnName) {
-    return parameters.inferTypes(Casts.castForAssignment(argument, type, columnName, zone));
+    return resolveInZone(zone -> Casts.castForAssignment(argument, type, columnName, zone));
   }
 
   Expression castToBoolean(Expression argument, String construct) {

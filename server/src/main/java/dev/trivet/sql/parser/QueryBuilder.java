@@ -145,6 +145,7 @@ final class QueryBuilder {
     return new Query.CommonTable(
         Tokens.getTruncatedName(table.identifier()),
         getNames(table.nameList()),
+        table.materialized != null && table.not == null,
         buildQuery(table.query()),
         getPosition(table));
   }
