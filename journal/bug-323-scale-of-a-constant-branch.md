@@ -10,12 +10,16 @@ joining a subquery or grouping rebuilds. It also folded stable functions, unmerg
 
 **Fix.** A statement with a conditional is bound a second time, only for its types. That binding marks branches and stable values
 with nodes (`FoldingMarkers`). `FoldingBarriers` names the columns of the subqueries that PostgreSQL does not merge.
+That alone lost the scale of `SELECT * FROM (... LIMIT 1)`, which 259d100 kept. PostgreSQL removes a scan that only repeats all
+columns of its subquery's plan, so such a subquery is no barrier.
 
 **Cost.** That second binding.
 
-**Open.** Behind a subquery that is not merged, or a `UNION`, PostgreSQL's type depends on its plan, so no rule can match it. With
+**Open.** If the statement also filters or sorts such a subquery, PostgreSQL's type depends on whether its plan needs a further step. With
 `SELECT * FROM (SELECT k, CASE WHEN true THEN d ELSE 1 END v, d FROM h GROUP BY k, d) s ORDER BY k`, PostgreSQL 15 made `v` a `numeric`
 under a hash aggregate, and a `numeric(5,2)` with `enable_hashagg = off`. Trivet takes the type without modifiers there, which rounds nothing.
+In 273 combinations of a subquery and an enclosing query, only those differed, and the created rows never did. A later insert
+can keep digits or characters that PostgreSQL rounds or refuses.
 
 **Test.** `folded_types.sql`. `ConstantBranchScaleTest` has the open case as an expected failure. Before this fix, 126 of 700 generated
 definitions had another type than in PostgreSQL. After it, none of 700 others had.

@@ -69,6 +69,31 @@ TABLE folded_result;
 --> 1.25
 --> 2.555
 DROP TABLE folded_result;
+-- A query that only repeats a subquery's columns has their folded types, unless the subquery has a hidden key.
+CREATE TABLE folded_result AS SELECT * FROM (SELECT CASE WHEN true THEN d ELSE 1 END AS v FROM folded_source LIMIT 1) s;
+INSERT INTO folded_result VALUES (2.555);
+TABLE folded_result;
+--> 1.25
+--> 2.56
+DROP TABLE folded_result;
+CREATE TABLE folded_result AS WITH w AS (SELECT CASE WHEN true THEN d ELSE 1 END AS v FROM folded_source ORDER BY 1) SELECT v FROM w;
+INSERT INTO folded_result VALUES (2.555);
+TABLE folded_result;
+--> 1.25
+--> 2.56
+DROP TABLE folded_result;
+CREATE TABLE folded_result AS SELECT * FROM (SELECT CASE WHEN true THEN d ELSE 1 END AS v FROM folded_source ORDER BY -d) s;
+INSERT INTO folded_result VALUES (2.555);
+TABLE folded_result;
+--> 1.25
+--> 2.555
+DROP TABLE folded_result;
+CREATE TABLE folded_result AS SELECT * FROM (SELECT CASE WHEN true THEN d ELSE 1 END AS v FROM folded_source LIMIT 1) s WHERE v > 0;
+INSERT INTO folded_result VALUES (2.555);
+TABLE folded_result;
+--> 1.25
+--> 2.555
+DROP TABLE folded_result;
 -- WITH NO DATA folds nothing.
 CREATE TABLE folded_result AS SELECT CASE WHEN true THEN d ELSE 1 END AS v FROM folded_source WITH NO DATA;
 INSERT INTO folded_result VALUES (2.555);

@@ -14,7 +14,20 @@ class ConstantBranchScaleTest extends SqlClientTestBase {
         """);
     client.execute("INSERT INTO branch_scales VALUES (2.5)");
 
+    client.assertRows("SELECT max(v) FROM branch_scales", "3");
+  }
+
+  @Test
+  void createdColumnHasTheScaleOfAConstantBranchBehindAPushedFilter() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE filtered_scales AS SELECT * FROM
+          (SELECT k, CASE WHEN true THEN 2::decimal(5,0) ELSE 1 END AS v
+           FROM generate_series(1, 2) k ORDER BY k) s WHERE k > 0
+        """);
+    client.execute("INSERT INTO filtered_scales VALUES (3, 2.5)");
+
     ExpectedFailure.assertBugShows(
-        323, "2\\.5", () -> client.assertRows("SELECT max(v) FROM branch_scales", "3"));
+        323, "2\\.5", () -> client.assertRows("SELECT max(v) FROM filtered_scales", "3"));
   }
 }

@@ -58,6 +58,7 @@ public final class Binder {
       binding = context.createRebinding(false);
       binding.getTyping().enableFoldingMarkers();
       rows = new QueryBinder(binding).bindQuery(create.query(), Scope.EMPTY);
+      binding.getTyping().getBarriers().removeTrivialScan(create.query(), rows);
     }
     // This also refuses the types that no column can have.
     List<DataType> foldedTypes =

@@ -1,11 +1,15 @@
 package dev.trivet.sql.binder;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+import java.util.ArrayList;
+import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.Column;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.QueryBody.SelectBlock;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
 
@@ -14,7 +18,13 @@ import java.util.Set;
  * folding changes neither their types, nor the expressions that read them.
  */
 final class FoldingBarriers {
-  private final Set<Column> columns = new HashSet<>();
+  private final Map<Column, Integer> barrierCounts = new HashMap<>();
+
+  /** The unmerged subqueries whose plans in PostgreSQL have no columns besides their result's. */
+  private final List<Relation> removableSources = new ArrayList<>();
+
+  private final Set<SelectBlock> blocksWithHiddenKeys =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<SelectBlock> aggregatingBlocks =
       Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -27,8 +37,38 @@ final class FoldingBarriers {
   Relation addSource(Query query, Relation rows) {
     if (!isMerged(query)) {
       addColumns(rows);
+      if ((query.body() instanceof QueryBody.SetOperation operation && operation.operator() == QueryBody.SetOperator.UNION)
+          || (query.body() instanceof SelectBlock block && !blocksWithHiddenKeys.contains(block))) {
+        removableSources.add(rows);
+      }
     }
     return rows;
+  }
+
+  /** Records that {@code block} groups or sorts by an expression that its select list lacks. */
+  void addBlockWithHiddenKey(SelectBlock block) {
+    blocksWithHiddenKeys.add(block);
+  }
+
+  /** If {@code result} only repeats a subquery's columns, PostgreSQL runs that subquery's plan. */
+  void removeTrivialScan(Query query, Relation result) {
+    if (!(query.body() instanceof SelectBlock) || !query.order().isEmpty() || query.limit() != null || query.offset() != null) {
+      return;
+    }
+    for (Relation source : removableSources.reversed()) {
+      if (source.columns().equals(result.columns())) {
+        if (skipProjections(result.plan()).equals(skipProjections(source.plan()))) {
+          source.columns().forEach(column -> barrierCounts.merge(column, -1, Integer::sum));
+        }
+        return;
+      }
+    }
+  }
+
+  private static PlanNode skipProjections(PlanNode plan) {
+    return plan instanceof PlanNode.Project || plan instanceof PlanNode.Shared
+        ? skipProjections(plan.children().getFirst())
+        : plan;
   }
 
   /** Records the {@code rows} of UNION ALL or of several VALUES, also at the top of a statement. */
@@ -42,11 +82,11 @@ final class FoldingBarriers {
   }
 
   void addColumns(Relation rows) {
-    columns.addAll(rows.columns());
+    rows.columns().forEach(column -> barrierCounts.merge(column, 1, Integer::sum));
   }
 
   boolean containsColumn(Column column) {
-    return columns.contains(column);
+    return barrierCounts.getOrDefault(column, 0) > 0;
   }
 
   private boolean isMerged(Query query) {

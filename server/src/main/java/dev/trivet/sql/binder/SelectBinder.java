@@ -102,6 +102,13 @@ final class SelectBinder {
     if (isGrouped || !calls.windows().isEmpty()) {
       context.getTyping().getBarriers().addAggregatingBlock(block);
     }
+    List<Expression> keys = new ArrayList<>(distinctKeys);
+    keys.addAll(OrderKey.getExpressions(order));
+    groupingSets.forEach(keys::addAll);
+    calls.windows().keySet().forEach(window -> keys.addAll(window.keys().getOperands()));
+    if (!keys.stream().distinct().allMatch(list.getValues()::contains)) {
+      context.getTyping().getBarriers().addBlockWithHiddenKey(block);
+    }
     UnaryOperator<Expression> rewriter =
         isGrouped ? addGrouping(groupingSets) : UnaryOperator.identity();
     builder.addFilter(rewriter.apply(having));
