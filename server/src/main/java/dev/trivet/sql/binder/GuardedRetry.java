@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import java.util.ArrayList;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ErrorCalls;
@@ -23,6 +24,9 @@ public final class GuardedRetry {
   /** Whether the plan that was bound last lacks a guard that {@link OperandGuards#ALL} adds. */
   private boolean hasOmittedGuard;
 
+  /** Whether the plan that was bound last guards a join key. */
+  private boolean hasKeyGuard;
+
   GuardedRetry(BindContext context, Function<Binder, BoundQuery> bindStatement) {
     this.context = context;
     this.bindStatement = bindStatement;
@@ -40,15 +44,35 @@ public final class GuardedRetry {
     try {
       return runLazily(inputs -> bindWithinLimits(inputs, firstError), runner);
     } catch (TrivetException valueError) {
-      if (!hasOmittedGuard || !hasCode(valueError, VALUE_ERROR_CODES)) {
+      if (!hasCode(valueError, VALUE_ERROR_CODES)) {
         throw valueError;
       }
-      try {
-        return runLazily(inputs -> bindGuarded(OperandGuards.ALL, inputs), runner);
-      } catch (TrivetException error) {
-        throw hasCode(error, LIMIT_ERROR_CODES) ? valueError : error;
+      for (OperandGuards guards : listRemainingGuards()) {
+        try {
+          return runLazily(inputs -> bindGuarded(guards, inputs), runner);
+        } catch (TrivetException error) {
+          if (!hasCode(error, VALUE_ERROR_CODES + "|" + LIMIT_ERROR_CODES)) {
+            throw error;
+          }
+          if (guards == OperandGuards.ALL && hasCode(error, VALUE_ERROR_CODES)) {
+            valueError = error;
+          }
+        }
       }
+      throw valueError;
     }
+  }
+
+  private List<OperandGuards> listRemainingGuards() {
+    List<OperandGuards> remaining = new ArrayList<>();
+    if (hasOmittedGuard) {
+      remaining.add(OperandGuards.ALL);
+    }
+    if (hasKeyGuard) {
+      // The optimizer moves no later join or filter below a guard, although it may remove the row.
+      remaining.add(OperandGuards.NONE);
+    }
+    return remaining;
   }
 
   /** Runs a new plan whenever one proves to need a shared input that it has left out. */
@@ -93,6 +117,7 @@ public final class GuardedRetry {
       query = bindStatement.apply(new Binder(binding));
     }
     hasOmittedGuard = binding.getPlans().hasOmittedGuard();
+    hasKeyGuard = binding.getPlans().hasKeyGuard();
     return query;
   }
 

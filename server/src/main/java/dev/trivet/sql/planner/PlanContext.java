@@ -38,6 +38,7 @@ public final class PlanContext {
   private @Nullable LazySharedInputs lazyInputs;
   private OperandGuards operandGuards = OperandGuards.NONE;
   private boolean hasOmittedGuard;
+  private boolean hasKeyGuard;
   private boolean hasSplitSharedInput;
   private int guardRequestCount;
   private int sharedCount;
@@ -112,8 +113,15 @@ public final class PlanContext {
 
   /** Returns whether the guard of an operand may copy {@code plan}. */
   boolean mayCopyForGuard(PlanNode plan) {
-    return guardsOperands()
+    boolean isAllowed = guardsOperands()
         && (Plans.listNodes(plan).size() <= MAX_GUARD_NODE_COUNT || requestCostlyGuard());
+    hasKeyGuard |= isAllowed;
+    return isAllowed;
+  }
+
+  /** Returns whether a join key has a guard that {@link OperandGuards#NONE} omits. */
+  public boolean hasKeyGuard() {
+    return hasKeyGuard;
   }
 
   boolean guardsSharedInputs() {
