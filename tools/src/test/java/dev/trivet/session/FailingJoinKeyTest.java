@@ -21,6 +21,32 @@ class FailingJoinKeyTest extends SqlClientTestBase {
   }
 
   @Test
+  void subqueryKeepsItsComputedKey() throws SQLException {
+    client.execute("CREATE TABLE serial_readings AS SELECT id FROM generate_series(0, 500000) id");
+    client.execute("SET statement_timeout = '90s'");
+
+    client.assertError(
+        """
+        SELECT 1 / min((SELECT p.id FROM serial_readings p WHERE p.id = r.id - 1))
+        FROM serial_readings r
+        """,
+        "22012");
+  }
+
+  @Test
+  void joinKeepsTheKeyThatAllArmsOfAnOrHave() throws SQLException {
+    client.execute("CREATE TABLE serial_orders AS SELECT id FROM generate_series(0, 500000) id");
+    client.execute("SET statement_timeout = '90s'");
+
+    client.assertError(
+        """
+        SELECT 1 / min(a.id) FROM serial_orders a JOIN serial_orders b
+        ON (a.id = b.id AND a.id + b.id < 10) OR (a.id = b.id AND a.id + b.id > 20)
+        """,
+        "22012");
+  }
+
+  @Test
   void rangeJoinSeesOnlyTheRowsThatTheKeyMatches() throws SQLException {
     client.execute(
         "CREATE TABLE coded_ranges AS SELECT id, id::text AS customer FROM generate_series(0, 500000) id");

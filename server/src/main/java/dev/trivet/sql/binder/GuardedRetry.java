@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import java.util.ArrayList;
+import dev.trivet.sql.planner.SpeculativeKeys;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ErrorCalls;
@@ -26,6 +27,8 @@ public final class GuardedRetry {
 
   /** Whether the plan that was bound last guards a join key. */
   private boolean hasKeyGuard;
+
+  private boolean allowsSpeculativeKeys = true;
 
   GuardedRetry(BindContext context, Function<Binder, BoundQuery> bindStatement) {
     this.context = context;
@@ -75,15 +78,17 @@ public final class GuardedRetry {
     return remaining;
   }
 
-  /** Runs a new plan whenever one proves to need a shared input that it has left out. */
-  private static <T> T runLazily(
+  /** Runs a new plan whenever one proves to need a shared input that it has left out, or has a speculative key that fails. */
+  private <T> T runLazily(
       Function<LazySharedInputs, BoundQuery> binder, Function<BoundQuery, T> runner) {
     LazySharedInputs inputs = new LazySharedInputs();
     while (true) {
       try {
         return runner.apply(binder.apply(inputs));
       } catch (TrivetException error) {
-        if (!inputs.recordDemand(error)) {
+        if (allowsSpeculativeKeys && SpeculativeKeys.isKeyFailure(error)) {
+          allowsSpeculativeKeys = false;
+        } else if (!inputs.recordDemand(error)) {
           throw error;
         }
       }
@@ -124,6 +129,7 @@ public final class GuardedRetry {
   private BindContext createBinding(OperandGuards guards, @Nullable LazySharedInputs inputs) {
     BindContext binding = context.createRebinding(true);
     binding.getPlans().configureGuards(guards, inputs);
+    binding.getPlans().setAllowsSpeculativeKeys(allowsSpeculativeKeys);
     return binding;
   }
 

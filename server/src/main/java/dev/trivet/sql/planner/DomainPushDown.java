@@ -158,7 +158,7 @@ final class DomainPushDown {
     return switch (node) {
       case PlanNode.Filter filter ->
           new Pushed(
-              new PlanNode.Filter(plan, guardPredicate(rewrite(filter.predicate(), keys), keys)),
+              new PlanNode.Filter(plan, guardPredicate(rewrite(filter.predicate(), keys), plan, keys)),
               keys);
       case PlanNode.Project project ->
           new Pushed(
@@ -193,20 +193,29 @@ final class DomainPushDown {
    * Moves the conjuncts that can fail into a CASE on the others. It reads a key, so that the
    * optimizer cannot push it below the join with the domain.
    */
-  private Expression guardPredicate(Expression predicate, List<Column> keys) {
+  private Expression guardPredicate(Expression predicate, PlanNode input, List<Column> keys) {
     if (!guardsErrors || !ExpressionProperties.canFail(predicate)) {
       return predicate;
     }
     Map<Boolean, List<Expression>> conjuncts =
-        Expressions.splitConjuncts(predicate).stream()
-            .collect(Collectors.partitioningBy(ExpressionProperties::canFail));
+        ErrorDeferral.addCommonTerms(Expressions.splitConjuncts(predicate)).stream()
+            .collect(Collectors.partitioningBy(SpeculativeKeys::needsGuard));
     List<Expression> infallible = Objects.requireNonNull(conjuncts.get(false));
+    List<Expression> fallible = Objects.requireNonNull(conjuncts.get(true));
     Expression readsKey = Conditions.isNotDistinct(keys.getFirst(), keys.getFirst());
     Expression guarded =
         Conditions.nullUnless(
             Expressions.combineConjuncts(concatenate(infallible, List.of(readsKey))),
-            Expressions.combineConjuncts(Objects.requireNonNull(conjuncts.get(true))));
-    return Expressions.combineConjuncts(concatenate(infallible, List.of(guarded)));
+            Expressions.combineConjuncts(fallible));
+    List<Expression> terms = new ArrayList<>(infallible);
+    if (context.allowsSpeculativeKeys()) {
+      fallible.stream()
+          .filter(term -> JoinKeyGuards.isFallibleKey(term, input))
+          .map(SpeculativeKeys::createKey)
+          .forEach(terms::add);
+    }
+    terms.add(guarded);
+    return Expressions.combineConjuncts(terms);
   }
 
   private Pushed expand(Pushed input, List<Column> outputs, List<List<Expression>> rows) {

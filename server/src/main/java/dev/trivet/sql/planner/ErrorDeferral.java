@@ -1,5 +1,8 @@
 package dev.trivet.sql.planner;
 
+import java.util.ArrayList;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.expression.Functions;
@@ -142,7 +145,7 @@ public final class ErrorDeferral {
   }
 
   private Decorrelated deferPredicate(Decorrelated input, Expression predicate) {
-    List<Expression> conjuncts = Expressions.splitConjuncts(input.rewrite(predicate));
+    List<Expression> conjuncts = addCommonTerms(Expressions.splitConjuncts(input.rewrite(predicate)));
     // As in PostgreSQL, the conjunct with the fewest operators is evaluated first.
     List<Expression> ordered =
         conjuncts.stream()
@@ -159,6 +162,31 @@ public final class ErrorDeferral {
     return ordered.stream().anyMatch(ExpressionProperties::isVolatile)
         ? applyPredicates(rows)
         : rows;
+  }
+
+  /** Adds the terms that all arms of a deferred OR have, because one may be a join's only key. */
+  static List<Expression> addCommonTerms(List<Expression> conjuncts) {
+    List<Expression> terms = new ArrayList<>(conjuncts);
+    for (Expression conjunct : conjuncts) {
+      if (conjunct instanceof Expression.Or or && dependsOnOrder(or)) {
+        findImpliedTerms(or).stream().filter(term -> !dependsOnOrder(term)).forEach(terms::add);
+      }
+    }
+    return terms;
+  }
+
+  private static Set<Expression> findImpliedTerms(Expression predicate) {
+    TimeSlice.checkpoint();
+    Set<Expression> terms = new LinkedHashSet<>();
+    switch (predicate) {
+      case Expression.And and -> and.arguments().forEach(term -> terms.addAll(findImpliedTerms(term)));
+      case Expression.Or or -> {
+        terms.addAll(findImpliedTerms(or.arguments().getFirst()));
+        or.arguments().stream().skip(1).forEach(arm -> terms.retainAll(findImpliedTerms(arm)));
+      }
+      default -> terms.add(predicate);
+    }
+    return terms;
   }
 
   private Decorrelated applyPredicates(Decorrelated rows) {
@@ -211,7 +239,7 @@ public final class ErrorDeferral {
   }
 
   private static boolean dependsOnOrder(Expression conjunct) {
-    return ExpressionProperties.canFail(conjunct) || ExpressionProperties.isVolatile(conjunct);
+    return SpeculativeKeys.needsGuard(conjunct) || ExpressionProperties.isVolatile(conjunct);
   }
 
   private static int countOperators(Expression expression) {

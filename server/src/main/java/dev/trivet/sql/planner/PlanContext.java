@@ -39,6 +39,7 @@ public final class PlanContext {
   private OperandGuards operandGuards = OperandGuards.NONE;
   private boolean hasOmittedGuard;
   private boolean hasKeyGuard;
+  private boolean allowsSpeculativeKeys;
   private boolean hasSplitSharedInput;
   private int guardRequestCount;
   private int sharedCount;
@@ -94,6 +95,14 @@ public final class PlanContext {
   public void configureGuards(OperandGuards guards, @Nullable LazySharedInputs inputs) {
     operandGuards = guards;
     lazyInputs = inputs;
+  }
+
+  public void setAllowsSpeculativeKeys(boolean isAllowed) {
+    allowsSpeculativeKeys = isAllowed;
+  }
+
+  boolean allowsSpeculativeKeys() {
+    return allowsSpeculativeKeys;
   }
 
   boolean guardsOperands() {
