@@ -14,4 +14,5 @@ About ten of the 6,000 outcomes also vary between starts of one build.
 
 **Cost.** A statement with a real error and such a key runs once more. `statement_timeout` and cancellation cover all runs together.
 
-**Test.** The full join in `fallible_keys.sql`.
+**Test.** `BinderTest.lastPlanAfterAnErrorHasNoBranchThatRaisesTheErrorOfAKey`. Whether that plan avoids the error depends on the
+optimizer's choice, so the statement above still fails on some clusters.

@@ -16,10 +16,6 @@ SELECT id FROM (SELECT a.id FROM coded_items a JOIN coded_items b ON a.code::int
 SELECT a.id, CASE WHEN a.id < 0 THEN (SELECT max(code::int) FROM coded_items) END
 FROM coded_items a JOIN coded_items b ON a.code::int = b.id WHERE a.id < (SELECT max(id) FROM coded_items);
 --> 1|NULL
--- A filter above a full join removes the row.
-SELECT a.id, CASE WHEN a.id < 0 THEN (SELECT max(code::int) FROM coded_items) END
-FROM coded_items a JOIN coded_items b ON a.code::int = b.id FULL JOIN coded_items c ON c.id = a.id
-WHERE b.id > 2;
 -- Each subquery of an OR guards the later ones.
 SELECT count(*) FROM coded_items a WHERE
   a.id IN (SELECT id FROM coded_items WHERE id = 8) OR

@@ -20,7 +20,8 @@ public record Query(
   }
 
   /** One entry of a WITH clause. */
-  public record CommonTable(String name, List<String> columnNames, boolean materialized, Query query, int position) {}
+  public record CommonTable(
+      String name, List<String> columnNames, boolean materialized, Query query, int position) {}
 
   /** One key of an ORDER BY clause. */
   public record OrderItem(SqlExpression expression, boolean descending, boolean nullsFirst) {}

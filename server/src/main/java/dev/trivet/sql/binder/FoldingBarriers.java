@@ -1,16 +1,16 @@
 package dev.trivet.sql.binder;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import java.util.ArrayList;
-import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.QueryBody.SelectBlock;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -37,7 +37,8 @@ final class FoldingBarriers {
   Relation addSource(Query query, Relation rows) {
     if (!isMerged(query)) {
       addColumns(rows);
-      if ((query.body() instanceof QueryBody.SetOperation operation && operation.operator() == QueryBody.SetOperator.UNION)
+      if ((query.body() instanceof QueryBody.SetOperation operation
+              && operation.operator() == QueryBody.SetOperator.UNION)
           || (query.body() instanceof SelectBlock block && !blocksWithHiddenKeys.contains(block))) {
         removableSources.add(rows);
       }
@@ -52,7 +53,10 @@ final class FoldingBarriers {
 
   /** If {@code result} only repeats a subquery's columns, PostgreSQL runs that subquery's plan. */
   void removeTrivialScan(Query query, Relation result) {
-    if (!(query.body() instanceof SelectBlock) || !query.order().isEmpty() || query.limit() != null || query.offset() != null) {
+    if (!(query.body() instanceof SelectBlock)
+        || !query.order().isEmpty()
+        || query.limit() != null
+        || query.offset() != null) {
       return;
     }
     for (Relation source : removableSources.reversed()) {

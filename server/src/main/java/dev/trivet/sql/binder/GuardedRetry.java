@@ -1,12 +1,12 @@
 package dev.trivet.sql.binder;
 
-import java.util.ArrayList;
-import dev.trivet.sql.planner.SpeculativeKeys;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ErrorCalls;
 import dev.trivet.sql.planner.LazySharedInputs;
 import dev.trivet.sql.planner.OperandGuards;
+import dev.trivet.sql.planner.SpeculativeKeys;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +78,10 @@ public final class GuardedRetry {
     return remaining;
   }
 
-  /** Runs a new plan whenever one proves to need a shared input that it has left out, or has a speculative key that fails. */
+  /**
+   * Runs a new plan whenever one proves to need a shared input that it has left out, or has a
+   * speculative key that fails.
+   */
   private <T> T runLazily(
       Function<LazySharedInputs, BoundQuery> binder, Function<BoundQuery, T> runner) {
     LazySharedInputs inputs = new LazySharedInputs();

@@ -64,7 +64,8 @@ final class RelationBinder {
       if (schema.equals(CATALOG_SCHEMA)) {
         context.markCatalogRead();
       }
-      return createSource(bindVirtualTable(virtual.get(), name.name().equals("pg_settings")), schema, name);
+      return createSource(
+          bindVirtualTable(virtual.get(), name.name().equals("pg_settings")), schema, name);
     }
     Relation relation =
         findView(name).map(this::bindView).orElseGet(() -> bindTable(resolveTable(name)));
@@ -202,9 +203,12 @@ final class RelationBinder {
 
   /** A {@code row} of {@code pg_settings} starts with a name and its value before the statement. */
   private List<Expression> bindSettingRow(List<Expression> row) {
-    String value = context.getSettings().readSetting(
-        String.valueOf(((Constant) row.get(0)).bytesValue()),
-        String.valueOf(((Constant) row.get(1)).bytesValue()));
+    String value =
+        context
+            .getSettings()
+            .readSetting(
+                String.valueOf(((Constant) row.get(0)).bytesValue()),
+                String.valueOf(((Constant) row.get(1)).bytesValue()));
     List<Expression> bound = new ArrayList<>(row);
     bound.set(1, Constant.ofString(row.get(1).type(), value));
     return bound;

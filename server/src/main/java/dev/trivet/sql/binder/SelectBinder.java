@@ -87,8 +87,10 @@ final class SelectBinder {
 
     if (context.getSettings().isAssigningBlock(block)) {
       SettingStages stages = new SettingStages(context, calls);
-      stages.assignStages(source.plan(), groupingSets.stream().flatMap(List::stream).distinct().toList());
-      if (!block.distinct() && SettingStages.needsSort(order, builder.getPlan(), source.resultOrder())) {
+      stages.assignStages(
+          source.plan(), groupingSets.stream().flatMap(List::stream).distinct().toList());
+      if (!block.distinct()
+          && SettingStages.needsSort(order, builder.getPlan(), source.resultOrder())) {
         stages.postponeVolatileItems(
             list.getValues(), Plans.concatenate(OrderKey.getExpressions(order), distinctKeys));
       }

@@ -84,7 +84,8 @@ final class SessionFunctions {
       return text;
     }
     String key = text.bytesValue().toString().toLowerCase(Locale.ROOT);
-    Optional<String> value = session.findSetting(key).map(old -> context.getSettings().readSetting(key, old));
+    Optional<String> value =
+        session.findSetting(key).map(old -> context.getSettings().readSetting(key, old));
     Constant allowed =
         expressions.evaluate(typing.castToBoolean(missingAllowed, "current_setting"), position);
     if (value.isEmpty() && allowed.equals(Constant.FALSE)) {
@@ -105,8 +106,9 @@ final class SessionFunctions {
     if (name == null) {
       return Constant.ofNull(DataType.TEXT);
     }
-    String result = session.assignSetting(
-        new Statement.SetSetting(name, value, local.equals(Constant.TRUE), false), position);
+    String result =
+        session.assignSetting(
+            new Statement.SetSetting(name, value, local.equals(Constant.TRUE), false), position);
     context.getSettings().addAssignment(name, result);
     return createText(result);
   }

@@ -1,13 +1,13 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Expressions;
-import dev.trivet.plan.SortKey;
-import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
+import dev.trivet.sql.binder.BlockCalls.OrderKey;
 import dev.trivet.sql.binder.SettingAccess.Stage;
 import dev.trivet.sql.binder.SettingAccesses.Term;
 import dev.trivet.sql.planner.PlanProperties;
@@ -50,7 +50,8 @@ final class SettingStages {
     for (OrderKey key : order) {
       if (!isConstant(key.expression(), input)
           && !(key.expression() instanceof Column column
-              && inputOrder.indexOf(new SortKey(column, key.descending(), key.nullsFirst())) == keyIndex++)) {
+              && inputOrder.indexOf(new SortKey(column, key.descending(), key.nullsFirst()))
+                  == keyIndex++)) {
         return true;
       }
     }
@@ -58,12 +59,16 @@ final class SettingStages {
   }
 
   private static boolean isConstant(Expression key, PlanNode input) {
-    return key instanceof Constant || switch (input) {
-      case PlanNode.Values values -> values.rows().size() == 1 && values.outputs().contains(key);
-      case PlanNode.Filter filter
-          when Expressions.splitConjuncts(filter.predicate()).stream().anyMatch(term -> isEqualityWithConstant(term, key)) -> true;
-      default -> input.children().stream().anyMatch(child -> isConstant(key, child));
-    };
+    return key instanceof Constant
+        || switch (input) {
+          case PlanNode.Values values ->
+              values.rows().size() == 1 && values.outputs().contains(key);
+          case PlanNode.Filter filter
+              when Expressions.splitConjuncts(filter.predicate()).stream()
+                  .anyMatch(term -> isEqualityWithConstant(term, key)) ->
+              true;
+          default -> input.children().stream().anyMatch(child -> isConstant(key, child));
+        };
   }
 
   private static boolean isEqualityWithConstant(Expression conjunct, Expression operand) {

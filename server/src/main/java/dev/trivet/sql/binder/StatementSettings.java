@@ -145,7 +145,8 @@ final class StatementSettings {
             settings.put(access.name, access.value);
           } else if (!readValues.computeIfAbsent(access.origin, _ -> value).equals(value)) {
             // One group can have several rows.
-            maxRowCount = Math.min(maxRowCount, stage == SettingAccess.Stage.GROUPING_KEY ? 0 : rowIndex);
+            maxRowCount =
+                Math.min(maxRowCount, stage == SettingAccess.Stage.GROUPING_KEY ? 0 : rowIndex);
           }
         }
       }

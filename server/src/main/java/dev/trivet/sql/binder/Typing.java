@@ -1,6 +1,5 @@
 package dev.trivet.sql.binder;
 
-import java.util.function.Function;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ComparisonResolver;
@@ -16,6 +15,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Resolves calls and casts in the session's time zone, and infers parameter types from them. */
@@ -35,7 +35,12 @@ final class Typing {
   private boolean hasConditional;
   private boolean addsFoldingMarkers;
 
-  Typing(ZoneId sessionZone, StatementSettings settings, Parameters parameters, WrittenForms writtenForms, PlanContext plans) {
+  Typing(
+      ZoneId sessionZone,
+      StatementSettings settings,
+      Parameters parameters,
+      WrittenForms writtenForms,
+      PlanContext plans) {
     this.plans = plans;
     this.writtenForms = writtenForms;
     this.sessionZone = sessionZone;

@@ -158,7 +158,8 @@ final class DomainPushDown {
     return switch (node) {
       case PlanNode.Filter filter ->
           new Pushed(
-              new PlanNode.Filter(plan, guardPredicate(rewrite(filter.predicate(), keys), plan, keys)),
+              new PlanNode.Filter(
+                  plan, guardPredicate(rewrite(filter.predicate(), keys), plan, keys)),
               keys);
       case PlanNode.Project project ->
           new Pushed(

@@ -1,8 +1,5 @@
 package dev.trivet.sql.planner;
 
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.expression.Functions;
@@ -14,11 +11,14 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Moves the expressions that can fail as far up a plan as they can go, so that they see only the
@@ -145,7 +145,8 @@ public final class ErrorDeferral {
   }
 
   private Decorrelated deferPredicate(Decorrelated input, Expression predicate) {
-    List<Expression> conjuncts = addCommonTerms(Expressions.splitConjuncts(input.rewrite(predicate)));
+    List<Expression> conjuncts =
+        addCommonTerms(Expressions.splitConjuncts(input.rewrite(predicate)));
     // As in PostgreSQL, the conjunct with the fewest operators is evaluated first.
     List<Expression> ordered =
         conjuncts.stream()
@@ -179,7 +180,8 @@ public final class ErrorDeferral {
     TimeSlice.checkpoint();
     Set<Expression> terms = new LinkedHashSet<>();
     switch (predicate) {
-      case Expression.And and -> and.arguments().forEach(term -> terms.addAll(findImpliedTerms(term)));
+      case Expression.And and ->
+          and.arguments().forEach(term -> terms.addAll(findImpliedTerms(term)));
       case Expression.Or or -> {
         terms.addAll(findImpliedTerms(or.arguments().getFirst()));
         or.arguments().stream().skip(1).forEach(arm -> terms.retainAll(findImpliedTerms(arm)));

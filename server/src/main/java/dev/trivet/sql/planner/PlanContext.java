@@ -122,8 +122,9 @@ public final class PlanContext {
 
   /** Returns whether the guard of an operand may copy {@code plan}. */
   boolean mayCopyForGuard(PlanNode plan) {
-    boolean isAllowed = guardsOperands()
-        && (Plans.listNodes(plan).size() <= MAX_GUARD_NODE_COUNT || requestCostlyGuard());
+    boolean isAllowed =
+        guardsOperands()
+            && (Plans.listNodes(plan).size() <= MAX_GUARD_NODE_COUNT || requestCostlyGuard());
     hasKeyGuard |= isAllowed;
     return isAllowed;
   }

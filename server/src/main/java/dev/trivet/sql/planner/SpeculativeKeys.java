@@ -1,17 +1,17 @@
 package dev.trivet.sql.planner;
 
-import dev.trivet.plan.Expressions;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ErrorCalls;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
 import java.util.List;
 
 /**
- * Keeps a hash join in a guarded subquery whose key can fail. A copy of the key is evaluated outside
- * the guard, on any rows. If it fails, it raises a special error, and the statement runs again
- * without such copies.
+ * Keeps a hash join in a guarded subquery whose key can fail. A copy of the key is evaluated
+ * outside the guard, on any rows. If it fails, it raises a special error, and the statement runs
+ * again without such copies.
  */
 public final class SpeculativeKeys {
   private static final String FAILURE_MESSAGE = "the statement runs again without speculative keys";

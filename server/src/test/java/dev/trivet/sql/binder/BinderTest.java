@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -44,6 +45,26 @@ final class BinderTest {
           .filteredOn(PlanNode.Scan.class::isInstance)
           .hasSize(tableCounts[index]);
     }
+  }
+
+  @Test
+  void lastPlanAfterAnErrorHasNoBranchThatRaisesTheErrorOfAKey() {
+    BoundQuery query =
+        TestCatalogs.bindQuery(SNAPSHOT, "SELECT count(*) FROM t JOIN u ON t.c::int = u.a");
+    TrivetException keyError = new TrivetException(SqlState.DIVISION_BY_ZERO, "division by zero");
+
+    PlanNode lastPlan =
+        requireNonNull(query.guardedQuery())
+            .runAfterError(
+                keyError,
+                guarded -> {
+                  if (streamNodes(guarded.root()).anyMatch(PlanNode.Union.class::isInstance)) {
+                    throw keyError;
+                  }
+                  return guarded.root();
+                });
+
+    assertThat(streamNodes(lastPlan)).filteredOn(PlanNode.Scan.class::isInstance).hasSize(2);
   }
 
   @Test
