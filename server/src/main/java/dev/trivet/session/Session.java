@@ -114,6 +114,9 @@ public final class Session implements AutoCloseable {
 
   /** Parses and describes {@code sql}. A parameter of type UNKNOWN has its type inferred. */
   public void prepare(String name, String sql, List<ParameterType> declaredTypes) {
+    if (name.isEmpty()) {
+      state.objects().closeStatement(name);
+    }
     runPreparation(
         sql,
         () -> {

@@ -29,6 +29,7 @@ record ListedFile(Path path, Path argument, Map<String, Object> attributes) {
     try (Stream<Path> entries = Files.walk(argument, FileVisitOption.FOLLOW_LINKS)) {
       List<ListedFile> files =
           entries
+              .map(ListedFile::rejectTableLog)
               .filter(entry -> !Files.isDirectory(entry) && !isHidden(argument.relativize(entry)))
               .sorted()
               .map(
@@ -64,6 +65,16 @@ record ListedFile(Path path, Path argument, Map<String, Object> attributes) {
       throw new TrivetException(SqlState.UNDEFINED_FILE, "not a regular file");
     }
     return new ListedFile(path, argument, attributes);
+  }
+
+  /** Returns {@code entry} unless it is the log of a Delta Lake or Hudi table. */
+  private static Path rejectTableLog(Path entry) {
+    if (entry.endsWith("_delta_log") || entry.endsWith(".hoodie")) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          entry + " is a table's log, so the files beside it may be superseded; export the table, or list its current files");
+    }
+    return entry;
   }
 
   /** Writers such as Spark leave {@code _SUCCESS} and {@code .crc} files beside the data. */

@@ -73,6 +73,28 @@ class OpenBugsTest extends SqlClientTestBase {
   }
 
   @Test
+  void subqueryWhoseKeyFailsDoesNotCompareAllPairs() throws SQLException {
+    client.execute("CREATE TABLE failing_keys AS SELECT id FROM generate_series(0, 500000) id");
+    String query =
+        """
+        SET LOCAL statement_timeout = '10s';
+        SELECT min((SELECT p.id FROM failing_keys p WHERE p.id = r.id + 1 / r.id)) FROM failing_keys r
+        """;
+    assertBugShows(711, "57014|timeout", () -> client.assertError(query, "22012"));
+  }
+
+  @Test
+  void filterSeesTheSettingThatAnEarlierRowAssigns() throws SQLException {
+    client.execute("SET application_name = 'old'");
+    String query =
+        """
+        SELECT set_config('application_name', 'new', true) FROM generate_series(1, 2) n
+        WHERE current_setting('application_name') || n LIKE 'old%'
+        """;
+    assertBugShows(472, "\\[\"new\", \"new\"]", () -> client.assertRows(query, "new"));
+  }
+
+  @Test
   void sumOfRealsIsRoundedAtEachStepAsInPostgresql() {
     assertBugShows(
         87,

@@ -43,6 +43,14 @@ class AmbiguousValueTest extends LoadTestBase {
     client.assertRows("SELECT count(*) FROM concatenated_codes", "3");
   }
 
+  @Test
+  void refusesADirectoryWhoseLogMaySupersedeFiles() throws IOException, SQLException {
+    client.execute("CREATE TABLE delta_rows (id int)");
+    writeInput("id\n1\n");
+    Files.createDirectory(inputDirectory.resolve("_delta_log"));
+    assertThat(failLoad("delta_rows", inputDirectory)).contains("_delta_log", "superseded");
+  }
+
   private Path writeInput(String text) throws IOException {
     return Files.writeString(Files.createTempFile(inputDirectory, "input", ".csv"), text);
   }

@@ -29,6 +29,19 @@ class ProtocolTest extends SqlClientTestBase {
   }
 
   @Test
+  void failedParseClosesTheUnnamedStatement() throws Exception {
+    try (WireClient wire = new WireClient(cluster).logIn()) {
+      wire.sendMessage('P', "", "SELECT 1", (short) 0);
+      wire.sendMessage('P', "", "SELEC 2", (short) 0);
+      wire.sendMessage('S');
+      assertThat(wire.readReplies()).containsExactly("1", "E 42601", "Z I");
+      wire.sendMessage('B', "", "", (short) 0, (short) 0, (short) 0);
+      wire.sendMessage('S');
+      assertThat(wire.readReplies()).containsExactly("E 26000", "Z I");
+    }
+  }
+
+  @Test
   void suspendsAndResumesNamedPortal() throws Exception {
     try (WireClient wire = new WireClient(cluster).logIn()) {
       wire.sendMessage('P', "s", "VALUES (1), (2), (3)", (short) 0);
