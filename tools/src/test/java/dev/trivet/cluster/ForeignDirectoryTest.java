@@ -217,7 +217,9 @@ class ForeignDirectoryTest extends LoadFixture {
     backUpNodes(cluster.getWorkerIds());
     dropTableUnchecked();
     waitForExactlyTwoCopies();
-    waitForMaintenanceRounds();
+    Catalog catalog = cluster.getCoordinator(COORDINATOR).getCatalog();
+    InProcessCluster.waitUntil(
+        "the drop is confirmed", () -> !catalog.getLocalState().removals().nodeIds().isEmpty());
 
     startWorkersAndAssertKept(restoreWorkers(cluster.getWorkerIds()));
   }
@@ -606,6 +608,11 @@ class ForeignDirectoryTest extends LoadFixture {
   }
 
   private void backUpNodes(List<String> nodeIds) throws IOException {
+    for (String nodeId : cluster.getWorkerIds()) {
+      InProcessCluster.waitUntil(
+          nodeId + " has a removal version",
+          () -> cluster.getNode(nodeId).getDisks().getFirst().exists("removal-version"));
+    }
     nodeIds.forEach(cluster::killNode);
     for (String nodeId : nodeIds) {
       saveDisks(nodeId);
