@@ -72,7 +72,8 @@ record ListedFile(Path path, Path argument, Map<String, Object> attributes) {
     if (entry.endsWith("_delta_log") || entry.endsWith(".hoodie")) {
       throw new TrivetException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          entry + " is a table's log, so the files beside it may be superseded; export the table, or list its current files");
+          entry
+              + " is a table's log, so the files beside it may be superseded; export the table, or list its current files");
     }
     return entry;
   }

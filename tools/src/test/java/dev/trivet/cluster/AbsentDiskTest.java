@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.coordinator.membership.Membership;
@@ -94,6 +95,21 @@ class AbsentDiskTest extends LoadFixture {
     startWorkers();
     commitLoad(1);
     assertLoads(0, 1);
+  }
+
+  @Test
+  void loadAvoidsABindMountOfAnEmptyMountPoint() throws IOException {
+    startWithMountedDisks(InProcessOptions.ofWorkers(4).withDiskCounts(1, 1, 1, 1));
+    commitLoad(0);
+    stopWorkers();
+    Path tableFile = directory.resolve("mountinfo");
+    String bindMounts = Files.readString(tableFile).replaceAll("8:0 / (/\\S)", "8:0 /mnt/disk $1");
+    unmountDisks();
+    Files.writeString(tableFile, bindMounts);
+    startWorkers();
+    commitLoad(1);
+
+    assertBugShows(750, "Expecting empty", () -> assertThat(listDataFiles()).isEmpty());
   }
 
   private void startWithMountedDisks(InProcessOptions options) throws IOException {

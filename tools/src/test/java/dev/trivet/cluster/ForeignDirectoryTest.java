@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.DiskFault;
 import dev.trivet.node.NodeState;
+import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.HistoryFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -249,6 +251,34 @@ class ForeignDirectoryTest extends LoadFixture {
     assertThat(files).isNotEmpty().allMatch(Files::exists);
     executeSql("DROP TABLE archive");
     waitForExactlyTwoCopies();
+  }
+
+  @Test
+  void dropFreesFilesAfterARestartWhileRowsAreMissing() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    executeSql("CREATE TABLE lost AS SELECT 1 AS i");
+    List<Path> files = restoreWorkers(cluster.getWorkerIds());
+    cluster.getWorkerIds().forEach(cluster::startNode);
+    waitUntilAllWorkersAreCatchingUp();
+    try (SqlClient reader = new SqlClient(cluster.connect())) {
+      reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t");
+      executeSql("DROP TABLE t");
+      cluster.killNode(COORDINATOR);
+    }
+    cluster.startNode(COORDINATOR);
+    waitUntilAllWorkersAreCatchingUp();
+    waitForHistoryDistributions();
+
+    assertBugShows(752, "Expecting no elements", () -> assertThat(files).noneMatch(Files::exists));
+  }
+
+  private void waitUntilAllWorkersAreCatchingUp() {
+    InProcessCluster.waitUntil(
+        "all workers are catching_up",
+        () -> cluster.getWorkerIds().stream().allMatch(id -> hasState(id, "catching_up")));
   }
 
   @Test

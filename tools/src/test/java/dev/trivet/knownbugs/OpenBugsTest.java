@@ -78,9 +78,9 @@ class OpenBugsTest extends SqlClientTestBase {
     String query =
         """
         SET LOCAL statement_timeout = '10s';
-        SELECT min((SELECT p.id FROM failing_keys p WHERE p.id = r.id + 1 / r.id)) FROM failing_keys r
+        SELECT min((SELECT p.id FROM failing_keys p WHERE p.id = r.id + 1 / r.id AND p.id < r.id)) FROM failing_keys r
         """;
-    assertBugShows(711, "57014|timeout", () -> client.assertError(query, "22012"));
+    assertBugShows(711, "timeout", () -> client.execute(query));
   }
 
   @Test
