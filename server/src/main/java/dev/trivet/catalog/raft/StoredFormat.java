@@ -11,7 +11,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 /** The bytes of log entries and snapshots: a format version, a checksum, and the Smile record. */
 final class StoredFormat {
   /** Increase it with any change to a record that an entry or a snapshot contains. */
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   /** Later versions only add changes, and components that may be absent. */
   private static final int OLDEST_VERSION = 1;
