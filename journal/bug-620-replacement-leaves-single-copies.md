@@ -5,10 +5,14 @@
 **Symptom.** A worker dies, repair fills the others, and one empty worker of the same size is added. With 3 to 5 workers that were
 82 to 90% full or more, some sections keep one copy, and workers stay `catching_up`.
 
-**Cause.** Probably that of bug 441: sections that have moved away keep their space in files that no worker has room to rewrite, so
-the disks are full before every section has two copies.
+**Cause.** Each round planned moves for balance beside the repairs, load by load. The moves filled the new worker with third
+copies, whose old bytes stayed in files that no worker had room to rewrite ([bug 441](bug-441-large-file-keeps-unused-space.md)).
 
-**Open.** Only the last attempt of bug 441 was tried, and it made this worse. Holding back all moves for balance until every section
-has two copies is untried.
+**Fix.** A round plans no move for balance while any repair has an intact source and a writable target.
 
-**Test.** `MoveSpaceTest.replacementOfANearlyFullWorkerRestoresTwoCopies` is expected to fail.
+**Rejected.** Letting moves take the space that was reserved for rewrites ended with more single copies on the model. Holding the moves
+until *every* section has two copies was not tried: one section beyond repair would stop all resizing for good.
+
+**Cost.** A resize pauses during a repair. The repairs of loads that are in no table hold no moves.
+
+**Test.** `MoveSpaceTest.replacementOfANearlyFullWorkerRestoresTwoCopies`, which this fix passes without that of bug 441.

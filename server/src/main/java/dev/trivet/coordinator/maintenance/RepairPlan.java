@@ -39,6 +39,8 @@ final class RepairPlan {
   private final Set<String> laggingNodeIds = new HashSet<>();
   private final HostSeparation separation;
   private final List<SectionRepair> substituteRepairs = new ArrayList<>();
+  private final List<SectionRepair> balancingMoves = new ArrayList<>();
+  private boolean hasRepairs;
   private boolean hasDeferredMoves;
 
   private RepairPlan(
@@ -77,7 +79,8 @@ final class RepairPlan {
 
   /**
    * Returns the plans by load id, without new copies on {@code unwritableIds}. A worker's space
-   * goes to its own buckets before those for which it is a substitute.
+   * goes to its own buckets before those for which it is a substitute. Moves for balance wait while
+   * any repair has a source and a target, because they would take its space and its bandwidth.
    */
   static Map<Long, RepairPlan> planLoads(
       CatalogSnapshot snapshot,
@@ -102,6 +105,10 @@ final class RepairPlan {
               temporaryMoves));
     }
     plans.values().forEach(plan -> plan.substituteRepairs.forEach(plan::planRepair));
+    boolean holdsMoves = plans.values().stream().anyMatch(plan -> plan.hasRepairs);
+    for (RepairPlan plan : plans.values()) {
+      plan.balancingMoves.forEach(move -> plan.planMove(move, holdsMoves));
+    }
     return plans;
   }
 
@@ -186,11 +193,11 @@ final class RepairPlan {
             || !keptIds.containsAll(current)
             || separation.findTarget(bucket, current, excluded).isPresent();
     List<String> targets = listTargets(holders, chosen);
-    // This is no deferred move, which would delay the deletions that free the space.
-    if (!isRepair && !space.hasSpace(targets, space.getSectionBytes(load.loadId(), bucket))) {
+    if (!isRepair) {
+      balancingMoves.add(new SectionRepair(bucket, holders, chosen));
       return;
     }
-    preferred.stream().filter(nodeId -> !holders.contains(nodeId)).forEach(laggingNodeIds::add);
+    addLaggingNodes(bucket, holders);
     if (chosen.size() < placement.getReplicaCount()
         || (holders.isEmpty() && !inventory.hasDamagedCopy(load.loadId(), bucket))) {
       return;
@@ -203,12 +210,32 @@ final class RepairPlan {
       return;
     }
     // A section without a holder has a request of its own, and may be beyond repair.
-    if (!isRepair || holders.isEmpty()) {
+    if (holders.isEmpty()) {
       planCopies(bucket, holders, chosen);
-    } else if (placement.homes().get(bucket).containsAll(targets)) {
+      return;
+    }
+    hasRepairs |= !targets.isEmpty();
+    if (placement.homes().get(bucket).containsAll(targets)) {
       planRepair(new SectionRepair(bucket, holders, chosen));
     } else {
       substituteRepairs.add(new SectionRepair(bucket, holders, chosen));
+    }
+  }
+
+  private void addLaggingNodes(int bucket, List<String> holders) {
+    Stream.concat(placement.getReplicas(bucket).stream(), currentReplicas.get(bucket).stream())
+        .filter(nodeId -> !holders.contains(nodeId))
+        .forEach(laggingNodeIds::add);
+  }
+
+  /** A move that is held or lacks space is not deferred, which would delay the load's deletions. */
+  private void planMove(SectionRepair move, boolean isHeld) {
+    List<String> targets = listTargets(move.holders, move.chosen);
+    if (space.hasSpace(targets, space.getSectionBytes(load.loadId(), move.bucket))) {
+      addLaggingNodes(move.bucket, move.holders);
+      if (move.chosen.size() >= placement.getReplicaCount() && (targets.isEmpty() || !isHeld)) {
+        planCopies(move.bucket, move.holders, move.chosen);
+      }
     }
   }
 

@@ -198,13 +198,9 @@ class MoveSpaceTest {
     placement = placement.withNodes(createNodes(3));
     capacityBytesByNode.put("w2", capacityBytesByNode.get("w0"));
     IntStream.range(0, MAX_ROUND_COUNT).forEach(_ -> runRound());
-    ExpectedFailure.assertBugShows(
-        620,
-        "stored copies",
-        () ->
-            assertThat(files.stream().mapToInt(file -> file.buckets.size()).sum())
-                .as("stored copies")
-                .isEqualTo(2 * BUCKET_COUNT * mapsByLoad.size()));
+    assertThat(files.stream().mapToInt(file -> file.buckets.size()).sum())
+        .as("stored copies")
+        .isEqualTo(2 * BUCKET_COUNT * mapsByLoad.size());
   }
 
   @Test
