@@ -3,6 +3,7 @@ package dev.trivet.catalog;
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.node.DiskRecord;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.SampleBudget;
@@ -42,6 +43,7 @@ final class CatalogEditor {
   private List<String> foreignNodeIds;
   private CatalogHistory history;
   private RemovalState removals;
+  private Map<String, List<DiskRecord>> disksByNode;
   private @Nullable Placement placement;
   private @Nullable String skippedLabel;
   private boolean hasDeletedRows;
@@ -62,6 +64,7 @@ final class CatalogEditor {
     loadHistory = new ArrayList<>(state.loadHistory());
     labels = state.labels();
     removals = state.removals();
+    disksByNode = state.disksByNode();
     lacksSingleRecord = state.lacksSingleRecord();
   }
 
@@ -86,6 +89,11 @@ final class CatalogEditor {
         lacksSingleRecord = set.lacksSingleRecord();
       }
       case Change.ConfirmRemoval confirm -> removals = removals.withConfirmation(confirm);
+      case Change.RecordDisks record -> {
+        Map<String, List<DiskRecord>> updated = new HashMap<>(disksByNode);
+        updated.put(record.nodeId(), record.disks());
+        disksByNode = Collections.unmodifiableMap(updated);
+      }
       case Change.MarkSingleRecord _ -> history = history.withSingleRecord(version);
       case Change.MarkUncomparedRetirement _ -> history = history.withUncomparedRetirement(version);
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
@@ -148,7 +156,8 @@ final class CatalogEditor {
         labels,
         null,
         lacksSingleRecord,
-        needsRemovalRecord() ? removals.withTargetVersion(version) : removals);
+        needsRemovalRecord() ? removals.withTargetVersion(version) : removals,
+        disksByNode);
   }
 
   /** A start counts too, because the history does not say which workers have stored it. */

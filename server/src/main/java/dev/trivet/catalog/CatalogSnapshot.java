@@ -60,7 +60,8 @@ public final class CatalogSnapshot implements AutoCloseable {
             Map.of(),
             null,
             false,
-            RemovalState.NONE);
+            RemovalState.NONE,
+            Map.of());
     return new CatalogSnapshot(state, () -> {});
   }
 

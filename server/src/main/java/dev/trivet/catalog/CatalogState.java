@@ -2,6 +2,7 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.node.DiskRecord;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param labels every committed label
  * @param lastRemoval what a snapshot without {@code removals} has in its place; then null
  * @param removals the last version that removed loads, and what each worker has confirmed
+ * @param disksByNode the disks on which each worker may store table data
  * @param lacksSingleRecord whether a foreign worker knows of a commit that only one had recorded
  */
 public record CatalogState(
@@ -42,7 +44,8 @@ public record CatalogState(
     Map<String, LabelCommit> labels,
     Change.@Nullable ConfirmRemoval lastRemoval,
     boolean lacksSingleRecord,
-    RemovalState removals) {
+    RemovalState removals,
+    Map<String, List<DiskRecord>> disksByNode) {
   public static final CatalogState EMPTY =
       new CatalogState(
           0,
@@ -58,7 +61,8 @@ public record CatalogState(
           Map.of(),
           null,
           false,
-          RemovalState.NONE);
+          RemovalState.NONE,
+          Map.of());
 
   /**
    * The version that committed a label, its first load, and the tables of all its loads.
@@ -111,6 +115,8 @@ public record CatalogState(
     foreignNodeIds = Objects.requireNonNullElse(foreignNodeIds, List.of());
     // Snapshots of formats 1 to 4 have none.
     removals = Objects.requireNonNullElse(removals, RemovalState.NONE);
+    // Snapshots of formats 1 to 5 have none.
+    disksByNode = Objects.requireNonNullElse(disksByNode, Map.of());
     if (lastRemoval != null) {
       removals = removals.withConfirmation(lastRemoval);
       lastRemoval = null;
@@ -194,7 +200,8 @@ public record CatalogState(
         labels,
         null,
         lacksSingleRecord,
-        removals);
+        removals,
+        disksByNode);
   }
 
   /** Returns a transaction's view of its uncommitted {@code changes}. */

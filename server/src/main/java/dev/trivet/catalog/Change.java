@@ -1,6 +1,7 @@
 package dev.trivet.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.node.DiskRecord;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
 import dev.trivet.storage.TableLayout;
@@ -29,6 +30,9 @@ public sealed interface Change {
 
   /** Records that the workers {@code nodeIds}, if any, have stored the removal {@code version}. */
   record ConfirmRemoval(long version, List<String> nodeIds) implements Change {}
+
+  /** Replaces the records of the disks of worker {@code nodeId}. */
+  record RecordDisks(String nodeId, List<DiskRecord> disks) implements Change {}
 
   /** Marks in the history that fewer than two workers have recorded an earlier entry. */
   record MarkSingleRecord() implements Change {}

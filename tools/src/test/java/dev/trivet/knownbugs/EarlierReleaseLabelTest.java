@@ -42,7 +42,8 @@ class EarlierReleaseLabelTest {
             labels,
             null,
             false,
-            RemovalState.NONE);
+            RemovalState.NONE,
+            Map.of());
 
     ExpectedFailure.assertBugShows(
         84,

@@ -75,7 +75,8 @@ final class FixedSnapshots {
         fixed.labels(),
         null,
         fixed.lacksSingleRecord(),
-        fixed.removals());
+        fixed.removals(),
+        fixed.disksByNode());
   }
 
   private static boolean differsOnlyByMerges(Table seen, Table current) {

@@ -175,7 +175,8 @@ class LegacyLoadComparisonTest {
             Map.of(),
             null,
             false,
-            RemovalState.NONE);
+            RemovalState.NONE,
+            Map.of());
     return placement.getNodeIds().stream()
         .map(new LegacyLoadComparison(state, inventories, contradictedIds)::getVerdict)
         .toList();
