@@ -17,10 +17,11 @@ the types (`LoadLabelTest.distinguishesEqualBitsOfDifferentTypes`).
 **Cost.** A retry runs its query or parses its input. One whose source table has changed gets 42710 in place of a
 notice: it cannot be told from a reused label. At first, so did one with `now()` ([bug 180](bug-180-volatile-retry.md)).
 
-**Limit.** An older label has no checksum, and its rows may have been changed since, so none can be computed. Its first
-retry is compared by row count, exactly while the last 1,000 loads include its own and otherwise by a lower bound, and
-then supplies the checksum. Refusing all such retries would break correct ones across the upgrade.
-`LabelWithoutChecksumTest` shows this as an expected failure.
+**Limit.** An older label has no checksum, and its rows may have been changed since, so none can be computed. At first its
+retry was compared by row count, which still discarded other rows of the same count. Now any rows under it give 42710, whose
+message says that a first attempt is stored: a correct retry across the upgrade gets an error, but nothing is lost.
+`LabeledLoads` makes this check before it proposes the entry. The state machine keeps the comparison by row count, because stored
+entries must replay with their original outcome. `LabelWithoutChecksumTest` fails without the check.
 
 **Test.** `LoadLabelTest.refusesOtherRowsFromAnotherSession` and `comparesOverlappingAttemptsAtCommit` fail without the
 fix. `TransactionTest` and `StoredClusterTest` each expected the silent skip of a different row, and now expect 42710.

@@ -1,7 +1,6 @@
 package dev.trivet.cluster;
 
 import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -19,11 +18,9 @@ class LabelWithoutChecksumTest extends LoadFixture {
         "SET trivet.load_label = 'old'; INSERT INTO t SELECT %d FROM generate_series(1, %d)";
     try (SqlClient client = new SqlClient(cluster.connect())) {
       client.assertError(insert.formatted(7, ROWS_PER_LOAD + 1), "42710");
-      ExpectedFailure.assertBugShows(
-          86,
-          "error 42710.*not to be null",
-          () -> client.assertError(insert.formatted(7, ROWS_PER_LOAD), "42710"));
+      client.assertError(insert.formatted(7, ROWS_PER_LOAD), "42710");
       client.assertError(insert.formatted(8, ROWS_PER_LOAD), "42710");
     }
+    assertLoads(0);
   }
 }

@@ -47,7 +47,11 @@ class StoredClusterTest extends ClusterFixture {
       Jdbc.execute(connection, "SET trivet.load_label = 'second-load'");
       SqlClient.assertFailure(
           () -> Jdbc.execute(connection, "INSERT INTO typed (id) VALUES (1)"), "42710");
-      Jdbc.execute(connection, "INSERT INTO typed SELECT * FROM typed_source WHERE id > 12");
+      SqlClient.assertFailure(
+          () ->
+              Jdbc.execute(
+                  connection, "INSERT INTO typed SELECT * FROM typed_source WHERE id > 12"),
+          "42710");
       Jdbc.execute(connection, "RESET trivet.load_label");
       // Co-located joins match only if the keys still hash to the same buckets.
       Jdbc.execute(connection, "CREATE TABLE new_ids AS SELECT id FROM typed_source");
@@ -118,7 +122,8 @@ class StoredClusterTest extends ClusterFixture {
     String priceRow = "2|0.0|2.50|0.66666666666666666667|0.67|1.00";
     try (Connection connection = connectAs("writer")) {
       Jdbc.execute(connection, "SET trivet.load_label = 'first-load'");
-      Jdbc.execute(connection, "INSERT INTO price_totals VALUES (0, 0)");
+      SqlClient.assertFailure(
+          () -> Jdbc.execute(connection, "INSERT INTO price_totals VALUES (0, 0)"), "42710");
       assertThat(queryRows(connection, "TABLE price_totals"))
           .containsExactly("3.00|1.00000000000000000000", "3.00|1.00000000000000000000");
       assertThat(queryRows(connection, "SELECT * FROM prices WHERE id = 2"))
