@@ -1,4 +1,4 @@
-"""Writes the files in ../resources/parquet with pyarrow, in forms that DuckDB does not write."""
+"""Writes the Parquet files in ../resources with pyarrow, in forms that DuckDB does not write."""
 
 import datetime
 import decimal
@@ -50,7 +50,31 @@ OPTIONS_BY_FILE = {
     },
 }
 
+
+def write_checksummed_pages():
+    """Writes nullable columns whose definition levels also decode from a wrong offset."""
+    numbers = [None if index % 16 in (0, 15) else index % 3 for index in range(64)]
+    columns = {
+        "dictionary": numbers,
+        "delta": numbers,
+        "flag": [None if number is None else number > 0 for number in numbers],
+        "dense": [str(index % 5) for index in range(64)],
+    }
+    pyarrow.parquet.write_table(
+        pyarrow.table(columns),
+        OUTPUT_DIRECTORY.parent / "checksummed-v2-pages.parquet",
+        store_schema=False,
+        compression="none",
+        data_page_version="2.0",
+        write_page_checksum=True,
+        write_statistics=False,
+        use_dictionary=["dictionary", "dense"],
+        column_encoding={"delta": "DELTA_BINARY_PACKED", "flag": "RLE"},
+    )
+
+
 if __name__ == "__main__":
+    write_checksummed_pages()
     table = pyarrow.table(
         {
             name: pyarrow.array([value, None, value], data_type)

@@ -9,6 +9,7 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.RecordType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.ByteBuffer;
@@ -36,6 +37,7 @@ public final class CsvRecordReader implements RecordReader {
   private static final char MAX_ASCII = 0x7F;
 
   private final FieldCollector collector;
+  private final TrackingReader characters;
   private final Iterator<TextRecord> records;
 
   /**
@@ -54,6 +56,7 @@ public final class CsvRecordReader implements RecordReader {
             .onMalformedInput(CodingErrorAction.REPLACE)
             .onUnmappableCharacter(CodingErrorAction.REPLACE)
             .replaceWith(UNDECODABLE_CHARACTER);
+    characters = new TrackingReader(input, decoder);
     records =
         CsvReader.builder()
             .fieldSeparator(format.delimiter())
@@ -64,7 +67,7 @@ public final class CsvRecordReader implements RecordReader {
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .maxBufferSize(TextRecord.MAX_RECORD_BYTES)
-            .build(collector, new InputStreamReader(input, decoder))
+            .build(collector, characters)
             .iterator();
   }
 
@@ -82,6 +85,29 @@ public final class CsvRecordReader implements RecordReader {
           SqlState.BAD_COPY_FILE_FORMAT,
           "line %d is malformed CSV: %s".formatted(collector.record.getLineNumber(), problem),
           error);
+    }
+  }
+
+  /** Returns whether the input ends with CR or LF, once {@link #read} has returned null. */
+  public boolean endsWithLineTerminator() {
+    return characters.lastCharacter == '\n' || characters.lastCharacter == '\r';
+  }
+
+  /** Records the last character of the only read method that FastCSV calls. */
+  private static final class TrackingReader extends InputStreamReader {
+    private char lastCharacter;
+
+    TrackingReader(InputStream input, CharsetDecoder decoder) {
+      super(input, decoder);
+    }
+
+    @Override
+    public int read(char[] destination, int offset, int length) throws IOException {
+      int count = super.read(destination, offset, length);
+      if (count > 0) {
+        lastCharacter = destination[offset + count - 1];
+      }
+      return count;
     }
   }
 

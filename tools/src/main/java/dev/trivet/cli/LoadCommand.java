@@ -50,6 +50,14 @@ final class LoadCommand implements Runnable {
   @Option(names = "--replace", description = "Replaces the table's rows, in the same commit.")
   private boolean replace;
 
+  @Option(names = "--allow-empty", description = "Lets --replace leave the table without rows.")
+  private boolean allowEmpty;
+
+  @Option(
+      names = "--ignore-table-log",
+      description = "Loads files of an Iceberg, Delta Lake or similar table, even superseded ones.")
+  private boolean ignoreTableLog;
+
   @Option(names = "--skip-unknown-columns", description = "Ignores columns that the table lacks.")
   private boolean skipUnknownColumns;
 
@@ -121,7 +129,9 @@ final class LoadCommand implements Runnable {
             decimalSeparator,
             keepBlankRows,
             skipUnknownColumns,
-            allowRounding);
+            allowRounding,
+            allowEmpty,
+            ignoreTableLog);
     LoadRequest request =
         new LoadRequest(url, table, paths, label, create, options, threadCount, replace);
     long startNanos = System.nanoTime();

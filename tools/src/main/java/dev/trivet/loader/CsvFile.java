@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +35,25 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     if (!options.header()) {
       throw createFormatError("--create needs a header row");
     }
+    return new HeaderFinder(path, options).findByShape().names();
+  }
+
+  @Override
+  public Optional<String> confirmColumnNames(boolean isRepeated) throws IOException {
     CsvHeader header = new HeaderFinder(path, options).findByShape();
-    listener.reportNotice(
+    if (!isRepeated && options.headerLine() == null) {
+      try (CsvSource records = openBelowHeader(header, CsvRange.ofFile(path))) {
+        if (!HeaderEvidence.confirmsHeader(header.names(), records, options.nullText())) {
+          throw HeaderFinder.createDataHeaderError(
+              header.lineNumber(),
+              String.join(String.valueOf(header.delimiter()), header.names()),
+              "has no name whose format differs from that of the values below it");
+        }
+      }
+    }
+    return Optional.of(
         "%s: line %d is taken as the header, and is not loaded: %s"
             .formatted(path, header.lineNumber(), header.names()));
-    return header.names();
   }
 
   @Override
@@ -120,6 +135,14 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
             columns.stream().map(ColumnLayout::name).toList());
   }
 
+  private CsvSource openBelowHeader(CsvHeader header, CsvRange range) throws IOException {
+    CsvSource source = new CsvSource(path, range, header.delimiter(), header.isPadded(), options);
+    for (int i = 0; range.startOffset() == 0 && i <= header.recordIndex(); i++) {
+      source.read();
+    }
+    return source;
+  }
+
   private BatchReader openBatches(
       CsvHeader header, CsvRange range, List<ColumnLayout> columns, int[] fieldIndexes)
       throws IOException {
@@ -148,6 +171,11 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
       @Override
       public void close() {
         records.close();
+        if (records.unterminatedLineNumber > 0) {
+          listener.reportNotice(
+              "%s: line %d has no line terminator; if the file is truncated, its last value may be incomplete"
+                  .formatted(path, records.unterminatedLineNumber));
+        }
         if (records.blankRowCount > 0) {
           listener.reportNotice(
               "%s: skipped %d blank rows; --keep-blank-rows loads them as NULL"
@@ -177,6 +205,10 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     private final boolean endsFile;
     private final @Nullable ReportRowGuard reportRows;
     private long blankRowCount;
+    private long lastLineNumber;
+
+    /** The line of a data record that only the end of the file terminates, or 0. */
+    private long unterminatedLineNumber;
 
     DataRecords(CsvHeader header, CsvRange range, int[] fieldIndexes, boolean isExport)
         throws IOException {
@@ -186,10 +218,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
           options.header() && options.headerLine() == null && !isExport
               ? new ReportRowGuard(header, range.startOffset() == 0 && endsFile && !hasOneColumn)
               : null;
-      source = new CsvSource(path, range, header.delimiter(), header.isPadded(), options);
-      for (int i = 0; range.startOffset() == 0 && i <= header.recordIndex(); i++) {
-        source.read();
-      }
+      source = openBelowHeader(header, range);
       unnamedFields =
           IntStream.range(0, header.names().size())
               .filter(field -> !options.skipUnknownColumns() && header.names().get(field).isBlank())
@@ -212,6 +241,11 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
       }
       if (record != null) {
         rejectUnnamedValues(record);
+        lastLineNumber = record.getLineNumber();
+      } else if (blankRowCount > previousBlankCount) {
+        lastLineNumber = 0;
+      } else if (!source.endsWithLineTerminator()) {
+        unterminatedLineNumber = lastLineNumber;
       }
       if (reportRows != null && record != null) {
         reportRows.checkRecord(record);

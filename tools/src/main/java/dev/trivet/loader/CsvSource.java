@@ -27,10 +27,12 @@ final class CsvSource implements RecordReader, AutoCloseable {
   private static final String GZIP_MAGIC = "1f8b";
   private static final String UTF_16_MARK = "fffe|feff";
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int PREFIX_BYTES = 1 << 10;
 
   private final RangeInputStream stored;
   private final InputStream input;
-  private final RecordReader records;
+  private final Charset charset;
+  private final CsvRecordReader records;
 
   CsvSource(Path file, CsvRange range, char delimiter, boolean padded, FileOptions options)
       throws IOException {
@@ -43,7 +45,7 @@ final class CsvSource implements RecordReader, AutoCloseable {
           isStart && startsWith(buffered, GZIP_MAGIC)
               ? new BufferedInputStream(openGzip(buffered))
               : buffered;
-      Charset charset = isStart ? consumeByteOrderMark(input, options.charset()) : UTF_8;
+      charset = isStart ? consumeByteOrderMark(input, options.charset()) : UTF_8;
       CopyFormat format =
           new CopyFormat(CopyFormat.Kind.CSV, delimiter, '"', options.nullText(), false, charset);
       records = new CsvRecordReader(input, format, range.precedingLineCount(), padded);
@@ -61,6 +63,13 @@ final class CsvSource implements RecordReader, AutoCloseable {
     }
   }
 
+  /** Returns the first characters of {@code file}, decompressed and decoded. */
+  static String readPrefix(Path file, FileOptions options) throws IOException {
+    try (CsvSource source = new CsvSource(file, CsvRange.ofFile(file), ',', false, options)) {
+      return new String(source.input.readNBytes(PREFIX_BYTES), source.charset);
+    }
+  }
+
   /** Skips a UTF-8 byte-order mark, and returns its length or 0. */
   static int skipUtf8Mark(InputStream input) throws IOException {
     return startsWith(input, UTF_8_MARK) ? input.readNBytes(UTF_8_MARK.length() / 2).length : 0;
@@ -69,6 +78,10 @@ final class CsvSource implements RecordReader, AutoCloseable {
   @Override
   public @Nullable TextRecord read() {
     return records.read();
+  }
+
+  boolean endsWithLineTerminator() {
+    return records.endsWithLineTerminator();
   }
 
   /** Returns how many stored bytes of the range have not been read. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 
 /** An input file in one format. Errors need not name the file: the caller adds its path. */
@@ -14,6 +15,16 @@ interface DataFile {
 
   /** Returns the names of the file's columns. A name may be blank. */
   List<String> readColumnNames() throws IOException;
+
+  /**
+   * Throws if the names from {@link #readColumnNames} may be data. Returns a notice if they are a
+   * row of the file.
+   *
+   * @param isRepeated whether another file of the load has the names too
+   */
+  default Optional<String> confirmColumnNames(boolean isRepeated) throws IOException {
+    return Optional.empty();
+  }
 
   /** Returns the evidence for the type of each of {@code columns} that the file has, by name. */
   Map<String, TypeInference> inferTypes(List<ColumnLayout> columns) throws IOException;

@@ -1,6 +1,8 @@
 package dev.trivet.loader;
 
 import dev.hardwood.HardwoodContext;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.storage.TableLayout;
@@ -36,7 +38,8 @@ public final class FileLoader {
     try (HardwoodContext context = HadoopLz4Decompressor.createContext(request.threadCount())) {
       InputFiles files = InputFiles.open(request, listener, context);
       try (LoadSession session = new LoadSession(request)) {
-        if (request.createTable() && !session.hasTable()) {
+        boolean isNewTable = request.createTable() && !session.hasTable();
+        if (isNewTable) {
           listener.reportNotice(session.createTable(files.readUnchanged(files::inferColumns)));
         }
         Optional<LoadTicket> ticket = session.beginLoad();
@@ -59,6 +62,9 @@ public final class FileLoader {
                 columns,
                 listener,
                 splits -> SplitWriter.writeAll(ticket.get(), splits, request));
+        if (request.replaceRows() && !isNewTable) {
+          checkReplacement(request, rows.summary().getRowCount());
+        }
         session.recordChecksum(rows.checksum());
         session.finishLoad(rows.summary(), Duration.ofNanos(System.nanoTime() - startNanos));
         boolean isStored = session.commitLoad();
@@ -67,6 +73,16 @@ public final class FileLoader {
       }
     } catch (SQLException error) {
       throw SqlUrl.translateError(error);
+    }
+  }
+
+  /** A failed export often leaves a file without rows. */
+  private static void checkReplacement(LoadRequest request, long rowCount) {
+    if (rowCount == 0 && !request.options().allowEmpty()) {
+      throw new TrivetException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the input has no rows, so --replace would leave table %s empty; --allow-empty permits that"
+              .formatted(request.table()));
     }
   }
 

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param decimalSeparator null to refuse a number such as 1,234
  * @param keepBlankRows whether a row of empty fields is data
  * @param allowRounding whether a column's type may round or truncate a value
+ * @param allowEmpty whether files without any row may replace a table's rows
+ * @param ignoreTableLog whether files inside a table of a format such as Iceberg may be loaded
  */
 public record FileOptions(
     boolean header,
@@ -27,9 +29,11 @@ public record FileOptions(
     @Nullable Character decimalSeparator,
     boolean keepBlankRows,
     boolean skipUnknownColumns,
-    boolean allowRounding) {
+    boolean allowRounding,
+    boolean allowEmpty,
+    boolean ignoreTableLog) {
   public static final FileOptions DEFAULT =
-      new FileOptions(true, null, null, "", UTF_8, null, null, false, false, false);
+      new FileOptions(true, null, null, "", UTF_8, null, null, false, false, false, false, false);
 
   FileOptions withoutRounding() {
     return new FileOptions(
@@ -42,7 +46,9 @@ public record FileOptions(
         decimalSeparator,
         keepBlankRows,
         skipUnknownColumns,
-        false);
+        false,
+        allowEmpty,
+        ignoreTableLog);
   }
 
   /** The order of day and month in a date that ends with its year. */

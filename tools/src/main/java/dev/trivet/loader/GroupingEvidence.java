@@ -5,14 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects a column of integers with grouped digits, such as 950 and 1.234. Fractions of a fixed
- * scale have no 950, and those of a varying scale nearly always have a value such as 0.125 or 1.5.
- * All threads share one instance, and write each field only once.
+ * Detects a column that may hold integers with grouped digits, such as 950 and 1.234. Fractions of
+ * a varying scale nearly always have a value such as 0.125 or 1.5. Those of a fixed scale have no
+ * 950, and need evidence from outside the column. All threads share one instance.
  */
 final class GroupingEvidence {
   private volatile @Nullable String assumedFraction;
   private volatile @Nullable String shortInteger;
   private volatile boolean hasUngroupedNumber;
+  private volatile boolean hasDeclaredScale;
 
   void recordAssumedFraction(byte[] data, int start, int end) {
     if (assumedFraction == null) {
@@ -33,11 +34,25 @@ final class GroupingEvidence {
     }
   }
 
-  void checkUnambiguous(String columnName) {
-    if (assumedFraction != null && shortInteger != null && !hasUngroupedNumber) {
+  /** Records that the user has declared the column with as many decimal places as a group has. */
+  void recordDeclaredScale() {
+    hasDeclaredScale = true;
+  }
+
+  /**
+   * Throws if the column's points may group digits.
+   *
+   * @param hasDecimalPoint whether any column of the load has a point that cannot group digits
+   */
+  void checkUnambiguous(String columnName, boolean hasDecimalPoint) {
+    boolean isFixedScale = shortInteger == null && (hasDecimalPoint || hasDeclaredScale);
+    if (assumedFraction != null && !hasUngroupedNumber && !isFixedScale) {
       throw new AmbiguousValueException(
-          "column \"%s\": the number %s is ambiguous beside %s, because every point may group digits: use --decimal-separator . or --decimal-separator ,"
-              .formatted(columnName, assumedFraction, shortInteger));
+          "column \"%s\": the number %s is ambiguous%s, because every point may group digits: use --decimal-separator . or --decimal-separator ,"
+              .formatted(
+                  columnName,
+                  assumedFraction,
+                  shortInteger == null ? "" : " beside " + shortInteger));
     }
   }
 }

@@ -15,7 +15,6 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds the delimiter and the header among a file's first records. Neither the header nor a row
@@ -24,11 +23,11 @@ import java.util.stream.Stream;
 final class HeaderFinder {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_SEARCHED_RECORDS = 20;
-  private static final Pattern NUMBER_OR_DATE = Pattern.compile("[-+.\\h]*\\d[-+\\d.,:/'\\hTZeE]*");
 
   /** An email address, a URL, and a code with several digits. */
   private static final List<Pattern> VALUE_FORMATS =
-      Stream.of("[^\\s@]+@\\S+", "\\w+://\\S+", "(?=.*\\d\\d)\\S+").map(Pattern::compile).toList();
+      List.of(
+          HeaderEvidence.EMAIL_ADDRESS, HeaderEvidence.URL, Pattern.compile("(?=.*\\d\\d)\\S+"));
 
   private final FileOptions options;
   private final Set<Character> malformedDelimiters = new HashSet<>();
@@ -42,7 +41,7 @@ final class HeaderFinder {
     }
 
     boolean isNumberOrDate(int field) {
-      return matchesFormat(field, NUMBER_OR_DATE);
+      return matchesFormat(field, HeaderEvidence.NUMBER_OR_DATE);
     }
 
     boolean isBlank(int field) {
@@ -56,6 +55,9 @@ final class HeaderFinder {
 
   HeaderFinder(Path file, FileOptions options) throws IOException {
     this.options = options;
+    if (options.delimiter() == null) {
+      ForeignFormats.checkDelimitedText(CsvSource.readPrefix(file, options));
+    }
     TrivetException firstError = null;
     for (char delimiter : options.delimiter() == null ? DELIMITERS : List.of(options.delimiter())) {
       try {

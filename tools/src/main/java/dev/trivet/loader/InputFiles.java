@@ -56,12 +56,18 @@ final class InputFiles {
   static InputFiles open(LoadRequest request, LoadListener listener, HardwoodContext context) {
     List<ListedFile> listedFiles =
         request.paths().stream()
-            .flatMap(path -> readFile(path, () -> ListedFile.listFiles(path)).stream())
+            .flatMap(path -> readFile(path, () -> ListedFile.listFiles(path, listener)).stream())
             .toList();
     List<Path> paths = listedFiles.stream().map(ListedFile::path).toList();
     Set<Path> realPaths = new HashSet<>();
+    TableLogGuard tableLogs = new TableLogGuard();
     for (Path path : paths) {
-      if (!realPaths.add(readFile(path, path::toRealPath))) {
+      Path realPath = readFile(path, path::toRealPath);
+      if (!request.options().ignoreTableLog()) {
+        tableLogs.checkAncestors(path);
+        tableLogs.checkAncestors(realPath);
+      }
+      if (!realPaths.add(realPath)) {
         throw new TrivetException(
             SqlState.INVALID_PARAMETER_VALUE, path + ": the file is listed more than once");
       }
@@ -152,6 +158,10 @@ final class InputFiles {
             .flatMap(inferencesOfFile -> inferencesOfFile.entrySet().stream())
             .collect(
                 Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, TypeInference::addAll));
+    // Inference has matched every name in the other files with one in the first.
+    boolean isRepeated = files.size() > 1 && !parsers.options().skipUnknownColumns();
+    readFile(first.path(), () -> first.confirmColumnNames(isRepeated))
+        .ifPresent(listener::reportNotice);
     List<ColumnLayout> columns = new ArrayList<>();
     for (int index = 0; index < untyped.size(); index++) {
       String name = untyped.get(index).name();

@@ -7,10 +7,10 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /**
  * An input file, with the attributes that it had before the load first opened it.
@@ -22,26 +22,34 @@ record ListedFile(Path path, Path argument, Map<String, Object> attributes) {
   private static final String VERSION_ATTRIBUTES = "unix:fileKey,size,lastModifiedTime,ctime";
 
   /** Returns the files that {@code argument} stands for. None that is unreadable is left out. */
-  static List<ListedFile> listFiles(Path argument) throws IOException {
+  static List<ListedFile> listFiles(Path argument, LoadListener listener) throws IOException {
     if (!Files.isDirectory(argument)) {
-      return List.of(readAttributes(argument, argument));
-    }
-    try (Stream<Path> entries = Files.walk(argument, FileVisitOption.FOLLOW_LINKS)) {
-      List<ListedFile> files =
-          entries
-              .map(ListedFile::rejectTableLog)
-              .filter(entry -> !Files.isDirectory(entry) && !isHidden(argument.relativize(entry)))
-              .sorted()
-              .map(
-                  entry ->
-                      InputFiles.readFile(
-                          argument.relativize(entry), () -> readAttributes(entry, argument)))
-              .toList();
-      if (files.isEmpty()) {
-        throw new TrivetException(SqlState.UNDEFINED_FILE, "the directory has no data file");
+      ListedFile file = readAttributes(argument, argument);
+      if (FileNames.isBackupOrTemporary(argument.getFileName())) {
+        listener.reportNotice(
+            argument + ": named like a backup or temporary file, but loaded as an argument");
       }
-      return files;
+      return List.of(file);
     }
+    List<Path> dataFiles = new ArrayList<>();
+    for (Path file : listVisibleFiles(argument)) {
+      if (FileNames.isBackupOrTemporary(file)) {
+        listener.reportNotice(
+            argument.resolve(file)
+                + ": skipped as a backup or temporary file; to load it, give it as an argument");
+      } else {
+        dataFiles.add(file);
+      }
+    }
+    if (dataFiles.isEmpty()) {
+      throw new TrivetException(SqlState.UNDEFINED_FILE, "the directory has no data file");
+    }
+    FileNames.rejectCopies(dataFiles);
+    return dataFiles.stream()
+        .map(
+            file ->
+                InputFiles.readFile(file, () -> readAttributes(argument.resolve(file), argument)))
+        .toList();
   }
 
   boolean hasChanged() throws IOException {
@@ -67,20 +75,15 @@ record ListedFile(Path path, Path argument, Map<String, Object> attributes) {
     return new ListedFile(path, argument, attributes);
   }
 
-  /** Returns {@code entry} unless it is the log of a Delta Lake or Hudi table. */
-  private static Path rejectTableLog(Path entry) {
-    if (entry.endsWith("_delta_log") || entry.endsWith(".hoodie")) {
-      throw new TrivetException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          entry
-              + " is a table's log, so the files beside it may be superseded; export the table, or list its current files");
+  /** Returns sorted paths that are relative to {@code directory}. */
+  private static List<Path> listVisibleFiles(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+      return entries
+          .filter(entry -> !Files.isDirectory(entry))
+          .map(directory::relativize)
+          .filter(file -> !FileNames.isHidden(file))
+          .sorted()
+          .toList();
     }
-    return entry;
-  }
-
-  /** Writers such as Spark leave {@code _SUCCESS} and {@code .crc} files beside the data. */
-  private static boolean isHidden(Path relativePath) {
-    return StreamSupport.stream(relativePath.spliterator(), false)
-        .anyMatch(name -> name.toString().matches("[._].*"));
   }
 }

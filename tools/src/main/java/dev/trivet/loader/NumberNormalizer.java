@@ -46,6 +46,11 @@ final class NumberNormalizer {
     maxScale = exact && type.kind() == DataType.Kind.DECIMAL ? type.scale() : Integer.MAX_VALUE;
     int floatDigits = type.equals(DataType.REAL) ? REAL_DIGITS : DOUBLE_DIGITS;
     maxExactLength = inferredType && type.isFloatingPoint() ? floatDigits : Integer.MAX_VALUE;
+    if (!parsers.inferredTypes()
+        && type.kind() == DataType.Kind.DECIMAL
+        && type.scale() == GROUP_DIGITS) {
+      evidence.recordDeclaredScale();
+    }
   }
 
   /** Returns whether the text is digits, with a sign and a decimal point, that need no check. */
@@ -85,6 +90,7 @@ final class NumberNormalizer {
       guard.recordAssumedFraction(data, start, end);
       evidence.recordAssumedFraction(data, start, end);
     } else if (!pointMayGroup) {
+      guard.recordDecimalPoint();
       evidence.recordUngroupedNumber();
     }
     return !(pointMayGroup && commaLocale);
@@ -106,6 +112,7 @@ final class NumberNormalizer {
     if (!hasPointReading) {
       guard.recordDecimalComma(text);
     } else if (!hasCommaReading) {
+      guard.recordDecimalPoint();
       evidence.recordUngroupedNumber();
     }
     String plain = removeGrouping(text, hasPointReading ? '.' : ',');

@@ -102,6 +102,7 @@ record ParquetFile(
       }
       List<Split> splits = new ArrayList<>();
       for (ParquetRange groups : ParquetRange.splitFile(reader)) {
+        checkLevels(input, groups, sources);
         ParquetMemory memory = ParquetMemory.planReader(input, groups.rowGroups(), columns.size());
         Range range =
             new Range(
@@ -118,6 +119,17 @@ record ParquetFile(
                 () -> new RangeReader(range, memory.batchRowCount(), columns, sources)));
       }
       return splits;
+    }
+  }
+
+  private static void checkLevels(
+      ParquetInput input, ParquetRange groups, List<@Nullable Field> sources) throws IOException {
+    for (RowGroup group : groups.rowGroups()) {
+      for (Field source : sources) {
+        if (source instanceof ParquetColumn column) {
+          ParquetLevelChecker.checkChunk(input, group, column.schema());
+        }
+      }
     }
   }
 

@@ -5,8 +5,6 @@ import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.reader.engine.ReadEngine;
 import dev.hardwood.internal.reader.fetch.CoalescingPolicy;
 import dev.hardwood.internal.reader.memory.ReadAheadBuffer;
-import dev.hardwood.internal.thrift.PageHeaderReader;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
 import dev.hardwood.metadata.Encoding;
@@ -46,8 +44,6 @@ record ParquetMemory(int batchRowCount, long readerBytes) {
 
   /** A value or a reference, and its definition level. */
   private static final int BYTES_PER_VALUE = 12;
-
-  private static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** Lowers Hardwood's defaults, which are for one reader of an object store. */
   static void limitReadAhead() {
@@ -131,27 +127,25 @@ record ParquetMemory(int batchRowCount, long readerBytes) {
 
     /**
      * Reads all page headers of a chunk of strings, or those up to the first data page of another.
-     * Returns false if a header is too long or damaged; the reader reports the damage.
+     * Returns false if a header is damaged; the reader reports the damage.
      */
     private boolean addPages(InputFile file, ColumnChunk column, long stringBytes)
         throws IOException {
       ColumnMetaData chunk = column.metaData();
       double expansion = (double) stringBytes / Math.max(1, chunk.totalUncompressedSize());
-      long offset = column.chunkStartOffset();
-      long endOffset = Math.min(file.length(), offset + chunk.totalCompressedSize());
+      ParquetPages pages = new ParquetPages(file, column);
       long runBytes = 0;
       long runValueCount = 0;
-      while (offset < endOffset) {
-        ThriftCompactReader header =
-            new ThriftCompactReader(
-                file.readRange(offset, Math.clamp(endOffset - offset, 0, MAX_HEADER_BYTES)));
+      while (true) {
         PageHeader page;
         try {
-          page = PageHeaderReader.read(header);
+          page = pages.readHeader();
         } catch (ParquetReadException _) {
           return false;
         }
-        offset += (long) header.getBytesRead() + page.compressedPageSize();
+        if (page == null) {
+          break;
+        }
         long valueCount = getValueCount(page);
         long pageBytes =
             valueCount * BYTES_PER_VALUE + (long) (expansion * page.uncompressedPageSize());

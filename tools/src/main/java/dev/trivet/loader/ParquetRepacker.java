@@ -11,9 +11,7 @@ import dev.hardwood.internal.metadata.DataPageHeader;
 import dev.hardwood.internal.metadata.DataPageHeaderV2;
 import dev.hardwood.internal.metadata.PageHeader;
 import dev.hardwood.internal.thrift.FileMetaDataWriter;
-import dev.hardwood.internal.thrift.PageHeaderReader;
 import dev.hardwood.internal.thrift.PageHeaderWriter;
-import dev.hardwood.internal.thrift.ThriftCompactReader;
 import dev.hardwood.internal.thrift.ThriftCompactWriter;
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
@@ -42,7 +40,6 @@ import net.jpountz.lz4.LZ4Factory;
  */
 final class ParquetRepacker {
   private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
-  private static final int MAX_HEADER_BYTES = 64 << 10;
 
   private final ParquetInput input;
   private final OutputStream output;
@@ -108,16 +105,9 @@ final class ParquetRepacker {
     ColumnMetaData chunk = source.metaData();
     Decompressor codec = context.decompressorFactory().getDecompressor(chunk.codec());
     long copyOffset = outputOffset;
-    long offset = source.chunkStartOffset();
-    long endOffset = offset + chunk.totalCompressedSize();
-    while (offset < endOffset) {
-      ThriftCompactReader header =
-          new ThriftCompactReader(
-              input.readRange(offset, Math.clamp(endOffset - offset, 0, MAX_HEADER_BYTES)));
-      PageHeader page = PageHeaderReader.read(header);
-      ByteBuffer stored =
-          input.readRange(offset + header.getBytesRead(), page.compressedPageSize());
-      offset += (long) header.getBytesRead() + page.compressedPageSize();
+    ParquetPages pages = new ParquetPages(input, source);
+    for (PageHeader page; (page = pages.readHeader()) != null; ) {
+      ByteBuffer stored = pages.readBody(page.compressedPageSize());
       if (page.crc() != null && page.crc() != computeCrc(stored.duplicate())) {
         throw new ParquetReadException(
             "a page of column " + column.fieldPath() + " has a wrong CRC");

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +50,16 @@ class AmbiguousTextTest extends LoadTestBase {
                             => --create         => a,b~,kg~x,1~y,2             => line 2 may be a row of units
                             => --create         => Ann,Oslo~Bob,Rome~Eve,Oslo  => recurs on line 3
                             => --create         => Ann,a@b.no~Bob,c@d.no       => has the format of the values
+                            => --create         => Ann,Oslo~Bob,Rome           => if it is the header, use --header-line 1
+                            => --create         => Ann,Oslo                    => --header-line 1
+                            => --create         => Ann~Bob                     => --header-line 1
+                            => --create         => Staff~~Ann,Oslo~Bob,Rome    => --header-line 3
+                            => --create         => Ann,x,~Bob,y,5~Eve,z,7      => --header-line 1
+                            => --create         => Ann,N/A~Bob,5~Eve,7         => --header-line 1
+                            => --create         => Ann,true,$5~Bob,false,$20   => --header-line 1
+                            => --create         => a,b~Vik,1.234~Voss,15.875   => --decimal-separator
+          a int, b float8   => --threads=1      => a,b~2024,1.234              => --decimal-separator
+          a numeric         => --threads=1      => a~1.234~950.000             => --decimal-separator
           """)
   void refusesText(String columns, String option, String rows, String expected)
       throws IOException, SQLException {
@@ -70,7 +81,13 @@ class AmbiguousTextTest extends LoadTestBase {
           a text, b text    => --null=NULL      => a,b~"",""~,                => |
           par1 int, b int   => --threads=1      => PAR1,b~1,2                 => 1|2
           a numeric         => --threads=1      => a~1.234~950~0.5            => 0.5~1.234~950
-          a numeric         => --threads=1      => a~1.234~950.000            => 1.234~950.000
+          a numeric(9,3)    => --threads=1      => a~1.234~950.000            => 1.234~950.000
+                            => --create         => a,b~1.234,19.99            => 1.234|19.99
+                            => --create         => name,mail~Ann,a@b.no       => Ann|a@b.no
+                            => --create         => name,open~Ann,true         => Ann|t
+                            => --create         => name,day~Ann,31 Jan 2024   => Ann|2024-01-31
+                            => --create         => name,sku~Ann,A-1~Bob,B-2   => Ann|A-1~Bob|B-2
+                            => --create         => name,q1~Ann,~Bob,NA~Eve,5  => Ann|null~Bob|NA~Eve|5
           a numeric         => --decimal-separator=. => a~1.234~950           => 1.234~950
           a text, b text    => --header-line=1  => a,b~a,b~Total,3            => Total|3~a|b
           a text, b int     => --threads=1      => a,b~Total,3~Esso,2         => Esso|2~Total|3
@@ -95,6 +112,18 @@ class AmbiguousTextTest extends LoadTestBase {
         "a~2024/01/31 10:00:00 AM GMT+1~2024-01-31 10:00:00 UTC+01:00~31.01.2024 04:00 gmt-0500~2024-01-31T14:30GMT+5:30~2024-01-31 08:00 Etc/GMT+1~2024-01-31 10:00 GMT+1 ~2024-01-31 10:00 UT+01:00~2024-01-31 10:00 AM+01";
     loadFiles(option, TABLE, prepareLoad("a timestamptz", rows));
     client.assertRows("SELECT count(*) FROM " + TABLE + " WHERE a = '2024-01-31 09:00Z'", "8");
+  }
+
+  @Test
+  void acceptsTextHeaderThatAnOptionAnotherFileOrALateNumberConfirms()
+      throws IOException, SQLException {
+    String rows = "name,city~Ann,Oslo";
+    loadFiles("--create", "--header-line=1", TABLE, prepareLoad(null, rows));
+    client.assertRows("SELECT name, city FROM " + TABLE, "Ann|Oslo");
+    loadFiles("--create", TABLE, prepareLoad(null, rows), writeFile("b.csv", "name,city\nBob,\n"));
+    client.assertRows("SELECT name FROM " + TABLE + " ORDER BY 1", "Ann", "Bob");
+    loadFiles("--create", TABLE, prepareLoad(null, "name,age~" + "Ann,~".repeat(50) + "Bob,7"));
+    client.assertRows("SELECT count(*), sum(age) FROM " + TABLE, "51|7");
   }
 
   @Test
@@ -123,7 +152,7 @@ class AmbiguousTextTest extends LoadTestBase {
     assertThat(failLoad("--label", "März", TABLE, file)).contains("may already be committed");
   }
 
-  private Path prepareLoad(String columns, String rows) throws IOException, SQLException {
+  private Path prepareLoad(@Nullable String columns, String rows) throws IOException, SQLException {
     client.execute("DROP TABLE IF EXISTS " + TABLE);
     if (columns != null) {
       client.execute("CREATE TABLE %s (%s)".formatted(TABLE, columns));

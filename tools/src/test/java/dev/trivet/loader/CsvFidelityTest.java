@@ -86,8 +86,8 @@ class CsvFidelityTest extends LoadTestBase {
       ,city~0,Oslo                            => column_1, city         => 0|Oslo
       store;net;tax~1;1,50;0,25~2;2,50;0,50   => store, net, tax        => 1|1.50|0.25~2|2.50|0.50
       Sales, May~store;net~1;1,50             => store, net             => 1|1.50
-      Sales,,~,,~name,city,~Ann,Oslo,~,,      => *                      => Ann|Oslo
-      name;tags~Ann;a,b,c,d                   => name, tags             => Ann|a,b,c,d
+      Sales,,~,,~name,age,~Ann,41,~,,         => *                      => Ann|41
+      name;tags~Ann;a,b,c,4                   => name, tags             => Ann|a,b,c,4
       amount~1~""~2~~                         => amount                 => 1~null~2
       """)
   void findsHeaderOfNewTable(String rows, String columns, String expected) throws IOException {
@@ -101,7 +101,7 @@ class CsvFidelityTest extends LoadTestBase {
       delimiterString = "=>",
       textBlock =
           """
-      name,city~Ann,Oslo~Bob,Rome~Smith, J,Hull => line 4 has 3 fields, expected 2
+      name,age~Ann,41~Bob,17~Smith, J,58        => line 4 has 3 fields, expected 2
       name~Ann~Smith, J                         => the header may be line 1 or line 3
       name~Smith, J~Doe, K                      => the header may be line 1 or line 2
       Report~~name~Ann                          => the header may be line 1 or line 3

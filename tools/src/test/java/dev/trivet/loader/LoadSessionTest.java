@@ -132,7 +132,7 @@ class LoadSessionTest extends LoadTestBase {
         new LoadListener() {
           @Override
           public void reportNotice(String message) {
-            // The header's notice precedes the inference.
+            // The header's notice ends the inference, while the session is idle.
             LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
           }
         };

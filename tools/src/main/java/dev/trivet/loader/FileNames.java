@@ -1,0 +1,63 @@
+package dev.trivet.loader;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/** Classifies the files below a directory argument by their paths relative to it. */
+final class FileNames {
+  private static final String BACKUP = "[^=]*(~|\\.(bak|backup|orig|te?mp)\\d*)";
+  private static final Pattern BACKUP_DIRECTORY = Pattern.compile("(?i)" + BACKUP);
+  private static final Pattern BACKUP_FILE =
+      Pattern.compile(
+          "(?i)#.*#|~\\$.*|.*~|.*\\.(bak|tmp)\\d*(\\..*)?"
+              + "|.*\\.(backup|old|orig|save|swp|temp|part|partial|filepart|crdownload|download|inprogress|_COPYING_)");
+
+  /** What browsers and file managers add to a copy's name, and a further extension. */
+  private static final List<Pattern> COPY_MARKS =
+      Stream.of("(?i)( ?\\(\\d+\\)| \\(copy\\)| (- )?copy( \\(?\\d+\\)?)?)(?=\\.)", "\\.[^.]*$")
+          .map(Pattern::compile)
+          .toList();
+
+  private FileNames() {}
+
+  /** Writers such as Spark leave {@code _SUCCESS} and {@code .crc} files beside the data. */
+  static boolean isHidden(Path file) {
+    return streamNames(file).anyMatch(name -> name.startsWith(".") || name.startsWith("_"));
+  }
+
+  static boolean isBackupOrTemporary(Path file) {
+    return BACKUP_FILE.matcher(String.valueOf(file.getFileName())).matches()
+        || streamNames(file).anyMatch(BACKUP_DIRECTORY.asMatchPredicate());
+  }
+
+  /**
+   * Throws if a name derives from that of a sibling. Neither loading nor skipping is safe: {@code
+   * a.csv.1} is a second download of {@code a.csv}, or a rotated log with other rows.
+   */
+  static void rejectCopies(List<Path> files) {
+    Set<Path> fileSet = new HashSet<>(files);
+    for (Path file : files) {
+      for (Pattern mark : COPY_MARKS) {
+        String originalName = mark.matcher(String.valueOf(file.getFileName())).replaceFirst("");
+        Path original = file.resolveSibling(originalName);
+        if (originalName.contains(".") && !original.equals(file) && fileSet.contains(original)) {
+          throw new TrivetException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "%s may be a copy of %s; move it out of the directory, or give the files to load as arguments"
+                  .formatted(file, original));
+        }
+      }
+    }
+  }
+
+  private static Stream<String> streamNames(Path file) {
+    return StreamSupport.stream(file.spliterator(), false).map(Path::toString);
+  }
+}
