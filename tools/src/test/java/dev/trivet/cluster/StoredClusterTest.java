@@ -37,7 +37,7 @@ class StoredClusterTest extends ClusterFixture {
   private static final int LOG_HEADER_BYTES = 8;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1", "format-2", "format-2-views", "format-4"})
+  @ValueSource(strings = {"format-1", "format-2", "format-2-views", "format-4", "format-5"})
   void opensWithItsRowsViewsUsersAndLabels(String name) throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve(name), directory);
     startCluster(OPTIONS);
@@ -81,9 +81,10 @@ class StoredClusterTest extends ClusterFixture {
     }
   }
 
-  @Test
-  void opensWithItsChangedRowsColumnsAndViews() throws IOException, SQLException {
-    copyDirectory(STORED_CLUSTERS.resolve("format-4"), directory);
+  @ParameterizedTest
+  @ValueSource(strings = {"format-4", "format-5"})
+  void opensWithItsChangedRowsColumnsAndViews(String clusterName) throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve(clusterName), directory);
     startCluster(OPTIONS);
     try (Connection connection = cluster.connect()) {
       for (String name : List.of("changed_in_snapshot", "changed_in_log")) {
