@@ -30,7 +30,12 @@ format 3 has its entries, directory and trailer twice, and the search finds the 
 damaged byte of the directory or trailer by their checksum. It accepts that only if the correction is unique, every entry then
 matches its own checksum, and the buckets ascend.
 
-**Still open.** In these cases queries fail with an error, and the files are retained.
+Each worker rewrites its files of formats 1 and 2 as files with a backup, chunk for chunk, once the leader has found them to be this
+cluster's. A rewrite by compaction, which sorts the loads of format 1, was rejected without a trial: it needs room for a whole load on
+every worker and conflicts with row changes, while this needs room for one file and no catalog entry.
+
+**Limits.** In these cases queries fail with an error, and the files are retained. The last two need the damage to precede that rewrite,
+and the bytes that would identify the section or its offsets then exist nowhere.
 
 - The same block is damaged on both replicas, or in format 3 all four copies of an entry or a directory. No fix is possible
   in general, because the bytes no longer exist.
@@ -54,4 +59,4 @@ bytes for each page of 2,048 values.
 `DiskFailureTest.aCopyUsesAStripedFileWhoseTrailerIsMegabytesFromItsEnd` covers two disks.
 `RetainedBlockReaderTest` and `RetainedFileTest.repairUsesTheBlocksOfASectionWithoutItsEntryAfterARestart` cover lost
 entries. `RetainedFileTest.repairRestoresALoadAfterBothDirectoriesAreDamaged` covers the backup, and `OldFormatRecoveryTest`
-the files of earlier releases. Its `sectionOfATruncatedFormat2FileIsRecovered` is an expected failure.
+the files of earlier releases. `FileUpgradeTest.format2LoadSurvivesTheTruncationOfBothReplicas` covers their rewrite.

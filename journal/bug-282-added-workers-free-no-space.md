@@ -24,3 +24,5 @@ Deleting the file first: its sections would have one copy.
 **Tests.** `MoveSpaceTest.addedWorkersFreeTheSpaceOfFullOnes` runs the plans on a model of the files, and
 `LowFreeSpaceTest.rewriteThatDoesNotFitIsListedAndRunsOnceItFits` covers the worker. Both fail with the fix disabled.
 The tester's script passes, also with one added worker.
+
+**Since then,** holes have replaced the temporary moves and their tests ([bug 441](bug-441-large-file-keeps-unused-space.md)).

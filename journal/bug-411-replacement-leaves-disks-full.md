@@ -19,3 +19,5 @@ right in the first round, and repairs can take the space afterwards.
 
 **Tests.** `MoveSpaceTest.replacementOfADeadWorkerRelievesTheFullOnes` and
 `LowFreeSpaceTest.copyRestoresADeletedSectionInPlaceUnlessItIsDamaged`. Bug 441 is the case that remains.
+
+**Since then,** holes have replaced the temporary moves and their tests ([bug 441](bug-441-large-file-keeps-unused-space.md)).

@@ -13,3 +13,5 @@ ones left, that file was too large to rewrite, and needed temporary moves in tur
 
 **Test.** `MoveSpaceTest.temporaryCopiesLeaveNoSparseFileOnTheirSubstitutes`. Of 570 modeled replacements, with 3 to 5
 workers, 1 to 9 loads and disks 60 to 97% full, 16 did not end before this fix, and none after it.
+
+**Since then,** holes have replaced the temporary moves and their tests ([bug 441](bug-441-large-file-keeps-unused-space.md)).

@@ -1,6 +1,6 @@
 # What deletes a worker's data, and why a pause is safe
 
-Data files are immutable and never truncated. This lists every place that removes one, or a section of one. "A pause"
+A data file's live sections never change, and it is never truncated. This lists every place that removes one, or a section of one. "A pause"
 is any delay of the process or of a message, before any step, during which other leaders may come and go.
 
 ## Rounds
@@ -27,7 +27,7 @@ the order a cycle. A restart only invalidates ids.
 
 | Operation | Condition | Why a pause is safe |
 |---|---|---|
-| `DeleteSections`: a third copy | Both recorded copies are confirmed, and no snapshot has another map of the load | Above. The id is checked after the wait for a rewrite, under the lock that a listing needs. |
+| `DeleteSections`: a third copy | Both recorded copies are confirmed, and no snapshot has another map of the load | Above. The id is checked under the lock that a listing needs. |
 | `DeleteSections`: retained files | Both recorded copies of every section of the load are confirmed | The same. |
 | `DeleteLoads` | In a state read from a quorum, the load is of this history, and neither running nor in a table. No snapshot has it. | That is final, and later snapshots lack the load. The id covers a worker that has restarted on foreign files. A pause of the leader does not count toward a lease's timeout. |
 | `DiscardStagedRows` | The load is of this history and not running | That is final. Staged rows were never acknowledged. |
@@ -49,7 +49,8 @@ after the step does, and repair follows.
 | Place | What | Why it is safe |
 |---|---|---|
 | `SectionStore.writeFile` | A file all of whose sections have been replaced or deleted | The replacement is verified and synced first. A retained file is skipped. After a crash in between, both files exist and the older one is retained. |
-| `FileRewriter` | Goes through `writeFile` | It copies only sections that the worker still has. A deletion waits for it. A suspect section keeps the old file. |
+| `FileRewriter` | Goes through `writeFile` | It copies only sections that the worker still has. One that is deleted meanwhile stays deleted. A suspect section keeps the old file. |
+| `SectionEraser` | The chunks of a file's deleted or replaced sections | A section never returns to a file that is not retained. See [bug 441](bug-441-large-file-keeps-unused-space.md). |
 | `StripedFileWriter.close` | Its own parts, after a failed write | The file id is new, and nothing has reported the file. |
 | `FileRecovery.deleteUnfinishedParts` | `.tmp` parts, at the start | A file is reported only after all its parts are renamed and synced. The directory is locked. |
 | `Disk.retryDeletions` | Files that one of these operations could not delete | They are in no inventory, and their names are never used again. A restart forgets the list. |

@@ -385,12 +385,16 @@ public final class Disk {
         state, "could not " + verb + " " + resolve(name) + ": " + error, error);
   }
 
-  /** Runs an fsync on a platform thread, because it would stall a virtual thread's carrier. */
   void runSync(String name, long syncBytes, FileOperation<?> operation) {
+    var _ = runBlocking("sync", name, syncBytes, operation);
+  }
+
+  /** Runs a slow call on a platform thread, because it would stall a virtual thread's carrier. */
+  <T> T runBlocking(String verb, String name, long syncBytes, FileOperation<T> operation) {
     awaitEndOfStall();
-    Futures.await(
-        CompletableFuture.runAsync(
-            () -> trackOperation(syncBytes, () -> runOperation("sync", name, operation)),
+    return Futures.await(
+        CompletableFuture.supplyAsync(
+            () -> trackOperation(syncBytes, () -> runOperation(verb, name, operation)),
             syncExecutor));
   }
 

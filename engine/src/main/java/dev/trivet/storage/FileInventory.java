@@ -9,17 +9,9 @@ import java.util.Map;
  *
  * @param buckets those of its live sections
  * @param sectionBytes the size of each, in the order of {@code buckets}
- * @param unusedBytes what its pending rewrite frees, or 0 if none is pending
- * @param restorableBuckets those of its deleted sections, which a copy restores in place until the
- *     pending rewrite
+ * @param needsCheck whether an earlier process may have left work for the {@link FileRewriter}
  */
-public record FileInventory(
-    BucketSet buckets, long[] sectionBytes, long unusedBytes, BucketSet restorableBuckets) {
-  /** Returns the free space with which a worker starts a rewrite of {@code liveBytes}. */
-  public static long computeRewriteSpace(long liveBytes) {
-    return liveBytes + liveBytes / 4;
-  }
-
+public record FileInventory(BucketSet buckets, long[] sectionBytes, boolean needsCheck) {
   public long getLiveBytes() {
     return Arrays.stream(sectionBytes).sum();
   }

@@ -67,7 +67,7 @@ final class FileRecovery {
       if (reportedSubjects.add(file.fileId())) {
         LOG.error("ignoring a file of load {}: {}", file.loadId(), e.getMessage());
       }
-      return new SectionDirectory.Contents(List.of(), false);
+      return new SectionDirectory.Contents(List.of(), false, false);
     }
   }
 

@@ -1,12 +1,13 @@
 package dev.trivet.storage;
 
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Futures;
-import dev.trivet.storage.StorageMessages.DeleteSections;
-import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.io.Clock;
+import dev.trivet.io.IoAccount;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -16,71 +17,63 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the space of sections that have moved to other workers. Files never change, so it copies
- * the remaining sections to a new file, whose commit deletes the old one. A rewrite that fails or
- * does not fit is retried, and the inventory lists it so that the leader can make room.
+ * Frees the space of sections that have moved to other workers, and upgrades files without a backup
+ * of their indexes. A {@link SectionEraser} frees most of the space at once, even on a full disk. A
+ * later rewrite copies a file's remaining sections to a new one, whose columns are contiguous.
  */
 final class FileRewriter {
   private static final Logger LOG = LoggerFactory.getLogger(FileRewriter.class);
 
-  /** A rewrite copies at most nine times the bytes that it frees. */
+  /** A rewrite copies at most nine times the bytes by which it shortens a file. */
   private static final double MIN_LIVE_FRACTION = 0.9;
 
-  private static final long RETRY_INTERVAL_MILLIS = 1000;
+  /** The part of the free space for a rewrite that frees what holes could not. */
+  private static final double REQUIRED_FRACTION = 0.8;
+
+  /** The part for any other rewrite. The copies of one round leave this much. */
+  private static final double OPTIONAL_FRACTION = 0.2;
+
+  /** Rewrites take at most a quarter of the time. */
+  private static final int PAUSE_RATIO = 3;
+
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final SectionStore store;
   private final SectionCopier copier;
-  private final RoundFence fence;
-  private final String nodeId;
-  private final BlockingQueue<Long> loadIds = new LinkedBlockingQueue<>();
-  private final Set<Long> deferredLoadIds = new HashSet<>();
-  private final RecentFailures<Long> failedLoadIds = new RecentFailures<>();
-  private OptionalLong rewrittenLoadId = OptionalLong.empty(); // Guarded by this.
+  private final IoAccount account;
+  private final Clock clock = Clock.getSystemClock();
+  private final BlockingQueue<Long> uncheckedLoadIds = new LinkedBlockingQueue<>();
+  private final Set<Long> failedLoadIds = new HashSet<>();
+  private final RecentFailures<Long> recentFailures = new RecentFailures<>();
 
-  FileRewriter(SectionStore store, SectionCopier copier, RoundFence fence, String nodeId) {
-    this.fence = fence;
+  /** The free space that each pending rewrite waits for. */
+  private final Map<StripedFile, Long> requiredBytesByFile = new LinkedHashMap<>();
+
+  FileRewriter(SectionStore store, SectionCopier copier, IoAccount account) {
     this.store = store;
     this.copier = copier;
-    this.nodeId = nodeId;
+    this.account = account;
   }
 
-  /**
-   * Deletes sections, and schedules a check of their load's files. It first waits for a running
-   * rewrite of the load, whose commit would bring the sections back.
-   */
-  synchronized void deleteSections(DeleteSections request) {
-    long loadId = request.loadId();
-    try {
-      while (rewrittenLoadId.equals(OptionalLong.of(loadId))) {
-        wait();
-      }
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
+  /** Schedules a check of a load's files, which only the leader may order. */
+  void scheduleCheck(long loadId) {
+    if (!uncheckedLoadIds.contains(loadId)) {
+      uncheckedLoadIds.add(loadId);
     }
-    fence.runInRound(
-        request.roundId(),
-        () ->
-            store.deleteSections(
-                loadId, request.buckets()::contains, request.releasesRetainedFiles()));
-    loadIds.add(loadId);
   }
 
   void runUntilInterrupted() {
     try {
-      while (true) {
-        Long loadId = loadIds.poll(RETRY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        if (loadId == null) {
-          loadIds.addAll(deferredLoadIds);
-          deferredLoadIds.clear();
-          continue;
-        }
-        setRewrittenLoad(OptionalLong.of(loadId));
-        try {
-          store.listIntactSections(loadId).stream()
-              .collect(Collectors.groupingBy(Section::file))
-              .forEach(this::rewriteIfSparse);
-        } finally {
-          setRewrittenLoad(OptionalLong.empty());
+      long resumeNanos = clock.getNanoTime();
+      while (!Thread.currentThread().isInterrupted()) {
+        scheduleDueRetries();
+        long pauseNanos = resumeNanos - clock.getNanoTime();
+        Optional<StripedFile> file =
+            pauseNanos <= 0 && uncheckedLoadIds.isEmpty() ? findFittingRewrite() : Optional.empty();
+        if (file.isPresent()) {
+          resumeNanos = PAUSE_RATIO * rewriteFile(file.get()) + clock.getNanoTime();
+        } else {
+          checkNextLoad(pauseNanos > 0 ? pauseNanos : POLL_INTERVAL_NANOS);
         }
       }
     } catch (InterruptedException _) {
@@ -88,39 +81,80 @@ final class FileRewriter {
     }
   }
 
-  private synchronized void setRewrittenLoad(OptionalLong loadId) {
-    rewrittenLoadId = loadId;
-    notifyAll();
+  private void scheduleDueRetries() {
+    for (long loadId : List.copyOf(failedLoadIds)) {
+      if (!recentFailures.contains(loadId)) {
+        failedLoadIds.remove(loadId);
+        scheduleCheck(loadId);
+      }
+    }
   }
 
-  private void rewriteIfSparse(StripedFile file, List<Section> sections) {
-    long liveBytes = sections.stream().mapToLong(Section::getFileBytes).sum();
-    try {
-      long fileBytes = file.readSize();
-      boolean isSparse = liveBytes < MIN_LIVE_FRACTION * fileBytes;
-      store.setUnusedBytes(file, isSparse ? fileBytes - liveBytes : 0);
-      if (!isSparse) {
-        return;
-      }
-      if (!failedLoadIds.contains(file.loadId())
-          && FileInventory.computeRewriteSpace(liveBytes) <= store.getFreeBytes()) {
-        copier.writeFiles(
-            file.loadId(),
-            sections.stream()
-                .map(Section::bucket)
-                .sorted()
-                .map(bucket -> new SectionSource(bucket, List.of(nodeId)))
-                .toList());
-      }
-      // The file also outlasts a rewrite during which a copy has restored one of its sections.
-      if (store.listIntactSections(file.loadId()).stream()
-          .anyMatch(section -> section.file().fileId() == file.fileId())) {
-        deferredLoadIds.add(file.loadId());
-      }
-    } catch (TrivetException e) {
-      LOG.info("the rewrite of {} failed: {}", file.getPartName(0), e.getMessage());
-      failedLoadIds.add(file.loadId());
-      deferredLoadIds.add(file.loadId());
+  private void checkNextLoad(long timeoutNanos) throws InterruptedException {
+    Long loadId = uncheckedLoadIds.poll(timeoutNanos, TimeUnit.NANOSECONDS);
+    if (loadId != null) {
+      store
+          .listChangeableFiles(loadId)
+          .forEach((file, sections) -> runForLoad(loadId, () -> checkFile(file, sections)));
     }
+  }
+
+  private void checkFile(StripedFile file, List<Section> sections) {
+    long liveBytes = sections.stream().mapToLong(Section::getFileBytes).sum();
+    long fileBytes = file.readSize();
+    Set<Integer> buckets = sections.stream().map(Section::bucket).collect(Collectors.toSet());
+    // A rewrite also frees the space if the eraser fails.
+    long holeBytes = 0;
+    try {
+      holeBytes = new SectionEraser(file, buckets, account).eraseSections();
+    } finally {
+      if (liveBytes < MIN_LIVE_FRACTION * (fileBytes - holeBytes)) {
+        requiredBytesByFile.put(file, (long) (liveBytes / REQUIRED_FRACTION));
+      } else if (liveBytes < MIN_LIVE_FRACTION * fileBytes
+          || !new SectionDirectory(file, account).hasBackup()) {
+        requiredBytesByFile.put(file, (long) (liveBytes / OPTIONAL_FRACTION));
+      }
+    }
+    store.markChecked(file);
+  }
+
+  private Optional<StripedFile> findFittingRewrite() {
+    long freeBytes = requiredBytesByFile.isEmpty() ? 0 : store.getFreeBytes();
+    return requiredBytesByFile.entrySet().stream()
+        .filter(rewrite -> rewrite.getValue() <= freeBytes)
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /** Returns the elapsed nanoseconds. A suspect section stays in {@code file} until its repair. */
+  private long rewriteFile(StripedFile file) {
+    long startNanos = clock.getNanoTime();
+    requiredBytesByFile.remove(file);
+    List<Integer> buckets =
+        store.listIntactSections(file.loadId()).stream()
+            .filter(section -> section.file().fileId() == file.fileId())
+            .map(Section::bucket)
+            .sorted()
+            .toList();
+    runForLoad(file.loadId(), () -> copier.rewriteSections(file.loadId(), buckets));
+    if (store.listChangeableFiles(file.loadId()).containsKey(file)) {
+      scheduleRetry(file.loadId());
+    }
+    return clock.getNanoTime() - startNanos;
+  }
+
+  /** After a failure of {@code action}, the load's files are checked again later. */
+  private void runForLoad(long loadId, Runnable action) {
+    try {
+      action.run();
+    } catch (TrivetException e) {
+      LOG.info("a rewrite of the files of load {} will be retried: {}", loadId, e.getMessage());
+      scheduleRetry(loadId);
+    }
+  }
+
+  private void scheduleRetry(long loadId) {
+    recentFailures.add(loadId);
+    failedLoadIds.add(loadId);
   }
 }

@@ -52,17 +52,25 @@ final class SectionCopier {
   SealedSections copySections(CopySections request) {
     long loadId = request.loadId();
     BucketSet buckets = BucketSet.of(request.sections().stream().mapToInt(SectionSource::bucket));
-    new SectionVerifier(store, account).verifySections(store.restoreSections(loadId, buckets));
     writeFiles(
         loadId,
         request.sections().stream()
             .filter(source -> !store.isIntact(loadId, source.bucket()))
-            .toList());
+            .toList(),
+        /* isRewrite= */ false);
     return new SealedSections(store.summarizeSections(loadId, buckets.stream()), List.of());
   }
 
-  /** Copies sections into new files, in place of any that this worker has. */
-  void writeFiles(long loadId, List<SectionSource> sources) {
+  /** Copies this worker's sections of {@code buckets} into new files. */
+  void rewriteSections(long loadId, List<Integer> buckets) {
+    List<String> nodeIds = List.of(replicas.getNodeId());
+    writeFiles(
+        loadId,
+        buckets.stream().map(bucket -> new SectionSource(bucket, nodeIds)).toList(),
+        /* isRewrite= */ true);
+  }
+
+  private void writeFiles(long loadId, List<SectionSource> sources, boolean isRewrite) {
     // A worker is its own source only in a rewrite, or if its damaged copy may be needed.
     boolean isRefill =
         !store.listRetainedFiles(loadId).isEmpty()
@@ -77,7 +85,11 @@ final class SectionCopier {
           Math.min(bytes, sizing.getColumnBufferBytes() + fetchedBytes),
           () ->
               store.writeFile(
-                  loadId, isRefill, account, file -> writeSections(sections, fetchedBytes, file)));
+                  loadId,
+                  isRefill,
+                  isRewrite,
+                  account,
+                  file -> writeSections(sections, fetchedBytes, file)));
     }
   }
 

@@ -13,8 +13,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -30,16 +32,28 @@ final class SectionDirectory {
   static final int FORMAT_VERSION = 3;
   static final int TRAILER_BYTES = 5 * Integer.BYTES;
   static final int UNCHECKED_BYTES = 2 * Integer.BYTES;
-  private static final int MAGIC = 0x54565254; // "TRVT"
+  static final int MAGIC = 0x54565254; // "TRVT"
 
   /** A damaged length must not size an allocation, so the checksum is verified in pieces. */
   private static final int CHECKSUM_PIECE_BYTES = 1 << 20;
 
-  /** The sections whose entries are intact, and whether those are all. */
-  record Contents(List<Section> sections, boolean isComplete) {}
+  /**
+   * The sections whose entries are intact and have no tombstone.
+   *
+   * @param isComplete whether no entry is damaged
+   * @param needsCheck whether the file has a tombstone or no backup; see {@link FileRewriter}
+   */
+  record Contents(List<Section> sections, boolean isComplete, boolean needsCheck) {}
+
+  /** A section, deleted or not, and the {@code state} of its {@code tombstone}. */
+  record VerifiedEntry(Section section, Tombstone tombstone, Tombstone.State state) {}
 
   private record Trailer(
-      long directoryStart, int directoryLength, int formatVersion, int hashVersion, int checksum) {}
+      long directoryStart, int directoryLength, int formatVersion, int hashVersion, int checksum) {
+    boolean hasBackup() {
+      return formatVersion >= 3;
+    }
+  }
 
   private record Entry(int bucket, long start, int length, int checksum) {}
 
@@ -108,12 +122,38 @@ final class SectionDirectory {
   Contents readContents() {
     Trailer trailer = readTrailer();
     if (trailer.formatVersion == 1) {
-      return new Contents(readDirectory(trailer, this::readVersion1Section), true);
+      List<Section> sections = readDirectory(trailer, this::readVersion1Section);
+      sections.removeIf(
+          section ->
+              verifyVersion1Section(section).filter(entry -> entry.state.isSet()).isPresent());
+      return new Contents(sections, true, true);
     }
     List<Entry> entries = readDirectory(trailer, SectionDirectory::readEntry);
-    List<Section> sections =
-        entries.stream().flatMap(entry -> readSection(entry).stream()).toList();
-    return new Contents(sections, sections.size() == entries.size());
+    List<Section> sections = new ArrayList<>();
+    boolean isComplete = true;
+    for (Entry entry : entries) {
+      Optional<VerifiedEntry> verified = readSection(entry);
+      isComplete &= verified.isPresent();
+      verified.flatMap(SectionDirectory::getLiveSection).ifPresent(sections::add);
+    }
+    return new Contents(
+        sections, isComplete, !trailer.hasBackup() || sections.size() < entries.size());
+  }
+
+  /** Lazily reads those sections of {@code buckets} whose tombstones have a known state. */
+  Stream<VerifiedEntry> streamEntries(IntPredicate buckets) {
+    Trailer trailer = readTrailer();
+    return trailer.formatVersion == 1
+        ? readDirectory(trailer, this::readVersion1Section).stream()
+            .filter(section -> buckets.test(section.bucket()))
+            .flatMap(section -> verifyVersion1Section(section).stream())
+        : readDirectory(trailer, SectionDirectory::readEntry).stream()
+            .filter(entry -> buckets.test(entry.bucket))
+            .flatMap(entry -> readSection(entry).stream());
+  }
+
+  boolean hasBackup() {
+    return readTrailer().hasBackup();
   }
 
   /** Like {@link #readContents}, for one section from version 2 on. A damaged entry throws too. */
@@ -123,9 +163,9 @@ final class SectionDirectory {
         .findFirst()
         .flatMap(
             entry -> {
-              Optional<Section> section = readSection(entry);
+              Optional<VerifiedEntry> section = readSection(entry);
               checkIntact(section.isPresent(), "the entry of bucket " + bucket + " is damaged");
-              return section;
+              return section.flatMap(SectionDirectory::getLiveSection);
             });
   }
 
@@ -137,7 +177,7 @@ final class SectionDirectory {
     }
     List<Entry> entries = readDirectory(trailer, SectionDirectory::readEntry);
     Set<Integer> buckets = new HashSet<>(verifyEntries(entries));
-    if (trailer.formatVersion >= 3) {
+    if (trailer.hasBackup()) {
       Trailer backupTrailer = readTrailer(entries.getFirst().start);
       buckets.retainAll(verifyEntries(readDirectory(backupTrailer, SectionDirectory::readEntry)));
     }
@@ -226,10 +266,30 @@ final class SectionDirectory {
     }
   }
 
-  private Optional<Section> readSection(Entry entry) {
-    return DiskSet.tryRead(() -> readBytes(entry.start, entry.length))
-        .filter(bytes -> Checksums.compute(bytes, 0, entry.length) == entry.checksum)
-        .map(bytes -> decodeSection(entry.bucket, new ByteInput(bytes, 0)));
+  private Optional<VerifiedEntry> readSection(Entry entry) {
+    Tombstone tombstone =
+        new Tombstone(new ByteRange(entry.start, entry.start + entry.length), entry.checksum);
+    return tombstone
+        .readState(file, account)
+        .map(
+            state ->
+                new VerifiedEntry(
+                    decodeSection(entry.bucket, new ByteInput(state.bytes(), 0)),
+                    tombstone,
+                    state));
+  }
+
+  private Optional<VerifiedEntry> verifyVersion1Section(Section section) {
+    return Tombstone.locateInBlocks(section)
+        .flatMap(
+            tombstone ->
+                tombstone
+                    .readState(file, account)
+                    .map(state -> new VerifiedEntry(section, tombstone, state)));
+  }
+
+  private static Optional<Section> getLiveSection(VerifiedEntry entry) {
+    return entry.state.isSet() ? Optional.empty() : Optional.of(entry.section);
   }
 
   private Section decodeSection(int bucket, ByteInput entry) {

@@ -43,11 +43,7 @@ final class SectionStore {
     final Set<Integer> corruptBuckets = new HashSet<>();
     final Map<Long, StripedFile> files = new HashMap<>();
     final Set<Long> retainedFileIds = new HashSet<>();
-    final Map<Long, Long> unusedBytesByFile = new HashMap<>();
-
-    /** By file id, the deleted sections whose bytes the file still has. */
-    final Map<Long, List<Section>> unusedSectionsByFile = new HashMap<>();
-
+    final Set<Long> uncheckedFileIds = new HashSet<>();
     List<FileInventory> fileInventories = List.of();
     long indexBytes;
     long storedBytes;
@@ -67,8 +63,7 @@ final class SectionStore {
       Map<Long, List<Section>> sectionsByFile =
           sections.values().stream()
               .collect(Collectors.groupingBy(section -> section.file().fileId()));
-      unusedBytesByFile.keySet().retainAll(sectionsByFile.keySet());
-      unusedSectionsByFile.keySet().retainAll(sectionsByFile.keySet());
+      uncheckedFileIds.retainAll(sectionsByFile.keySet());
       fileInventories =
           sectionsByFile.entrySet().stream()
               .map(
@@ -79,21 +74,10 @@ final class SectionStore {
                               .sorted(Comparator.comparingInt(Section::bucket))
                               .mapToLong(Section::getFileBytes)
                               .toArray(),
-                          unusedBytesByFile.getOrDefault(file.getKey(), 0L),
-                          BucketSet.of(
-                              streamRestorableSections(file.getKey()).mapToInt(Section::bucket))))
+                          uncheckedFileIds.contains(file.getKey())
+                              && !retainedFileIds.contains(file.getKey())))
               .toList();
       storedBytes = fileInventories.stream().mapToLong(FileInventory::getLiveBytes).sum();
-    }
-
-    List<Section> getUnusedSections(long fileId) {
-      return unusedSectionsByFile.computeIfAbsent(fileId, _ -> new ArrayList<>());
-    }
-
-    Stream<Section> streamRestorableSections(long fileId) {
-      return unusedBytesByFile.getOrDefault(fileId, 0L) > 0
-          ? getUnusedSections(fileId).stream()
-          : Stream.empty();
     }
 
     void putSection(Section section) {
@@ -202,11 +186,24 @@ final class SectionStore {
     return disks.getFreeBytes();
   }
 
-  /** Records for the inventory what the pending rewrite of {@code file} frees. */
-  synchronized void setUnusedBytes(StripedFile file, long unusedBytes) {
+  /** Returns the intact and suspect sections of each of a load's files that is not retained. */
+  synchronized Map<StripedFile, List<Section>> listChangeableFiles(long loadId) {
+    LoadFiles load = loads.getOrDefault(loadId, new LoadFiles());
+    Map<StripedFile, List<Section>> sectionsByFile = new HashMap<>();
+    for (Section section : load.sections.values()) {
+      // Sections that were recovered before a late mount have fewer parts of the same file.
+      StripedFile file = Objects.requireNonNull(load.files.get(section.file().fileId()));
+      if (!load.retainedFileIds.contains(file.fileId())) {
+        sectionsByFile.computeIfAbsent(file, _ -> new ArrayList<>()).add(section);
+      }
+    }
+    return sectionsByFile;
+  }
+
+  /** Clears {@link FileInventory#needsCheck}. */
+  synchronized void markChecked(StripedFile file) {
     LoadFiles load = loads.get(file.loadId());
-    if (load != null) {
-      load.unusedBytesByFile.put(file.fileId(), unusedBytes);
+    if (load != null && load.uncheckedFileIds.remove(file.fileId())) {
       load.updateSizes();
     }
   }
@@ -255,7 +252,7 @@ final class SectionStore {
    * more than once if a disk fails.
    */
   void writeFile(long loadId, IoAccount account, Consumer<SectionFileWriter> contents) {
-    writeFile(loadId, false, account, contents);
+    writeFile(loadId, false, false, account, contents);
   }
 
   /**
@@ -263,9 +260,14 @@ final class SectionStore {
    *
    * @param isRefill whether the file restores sections that other workers have intact, so that it
    *     may use a disk which has lost its files
+   * @param isRewrite whether a section that was deleted meanwhile stays deleted
    */
   void writeFile(
-      long loadId, boolean isRefill, IoAccount account, Consumer<SectionFileWriter> contents) {
+      long loadId,
+      boolean isRefill,
+      boolean isRewrite,
+      IoAccount account,
+      Consumer<SectionFileWriter> contents) {
     List<Section> sections =
         disks.writeWithFailover(
             usableDisks -> {
@@ -283,7 +285,9 @@ final class SectionStore {
     List<StripedFile> unusedFiles;
     synchronized (this) {
       LoadFiles load = addFile(sections.getFirst().file());
-      sections.forEach(load::putSection);
+      sections.stream()
+          .filter(section -> !isRewrite || load.sections.containsKey(section.bucket()))
+          .forEach(load::putSection);
       unusedFiles = removeUnusedFiles(loadId, load);
     }
     unusedFiles.forEach(StripedFile::delete);
@@ -334,9 +338,6 @@ final class SectionStore {
         return;
       }
       deletedSections.addSections(loadId, buckets);
-      load.streamIntactSections()
-          .filter(section -> buckets.test(section.bucket()))
-          .forEach(section -> load.getUnusedSections(section.file().fileId()).add(section));
       load.sections.keySet().removeIf(buckets::test);
       load.corruptBuckets.removeIf(buckets::test);
       if (releasesRetainedFiles) {
@@ -347,28 +348,6 @@ final class SectionStore {
       unusedFiles = removeUnusedFiles(loadId, load);
     }
     unusedFiles.forEach(StripedFile::delete);
-  }
-
-  /**
-   * Adds the deleted sections of {@code buckets} whose files await a rewrite, and returns them.
-   * They are suspect, because the scrubber has skipped them.
-   */
-  synchronized List<Section> restoreSections(long loadId, BucketSet buckets) {
-    List<Section> restored = new ArrayList<>();
-    LoadFiles load = loads.get(loadId);
-    if (load != null) {
-      for (Section section :
-          load.files.keySet().stream().flatMap(load::streamRestorableSections).toList()) {
-        if (buckets.contains(section.bucket())
-            && load.sections.putIfAbsent(section.bucket(), section) == null) {
-          load.corruptBuckets.add(section.bucket());
-          load.getUnusedSections(section.file().fileId()).remove(section);
-          restored.add(section);
-        }
-      }
-      updateMemory(load);
-    }
-    return restored;
   }
 
   synchronized List<Section> listIntactSections() {
@@ -432,6 +411,9 @@ final class SectionStore {
         load.putSection(section);
       }
     }
+    if (contents.needsCheck()) {
+      load.uncheckedFileIds.add(fileId);
+    }
     if (contents.isComplete()) {
       settledFileIds.add(fileId);
       recoveredBuckets.remove(fileId);
@@ -463,9 +445,7 @@ final class SectionStore {
   private void updateMemory(LoadFiles load) {
     load.updateSizes();
     long indexBytes =
-        Stream.concat(
-                load.sections.values().stream(),
-                load.unusedSectionsByFile.values().stream().flatMap(List::stream))
+        load.sections.values().stream()
             .mapToLong(section -> section.getRetainedBytes() + SECTION_OVERHEAD_BYTES)
             .sum();
     memory.addBytes(indexBytes - load.indexBytes);

@@ -12,6 +12,7 @@ import dev.trivet.io.Reply;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StorageMessages.BeginRound;
+import dev.trivet.storage.StorageMessages.CheckFiles;
 import dev.trivet.storage.StorageMessages.CompactLoads;
 import dev.trivet.storage.StorageMessages.ConfirmLoad;
 import dev.trivet.storage.StorageMessages.CopySections;
@@ -100,7 +101,7 @@ public final class Storage implements AutoCloseable {
         new LoadCompactor(scanResources, staging, sealer, sizing, maintenanceAccount)::compact);
     SectionCopier copier =
         new SectionCopier(store, replicas, writeMemory, sizing, maintenanceAccount);
-    FileRewriter rewriter = new FileRewriter(store, copier, fence, transport.getNodeId());
+    FileRewriter rewriter = new FileRewriter(store, copier, maintenanceAccount);
     transport.register(CopySections.class, copier::copySections);
     transport.registerAction(
         DeleteLoads.class,
@@ -112,8 +113,23 @@ public final class Storage implements AutoCloseable {
         DeleteSections.class,
         request -> {
           if (!legacyLoads.mustKeepFiles(request.loadId())) {
-            rewriter.deleteSections(request);
+            fence.runInRound(
+                request.roundId(),
+                () ->
+                    store.deleteSections(
+                        request.loadId(),
+                        request.buckets()::contains,
+                        request.releasesRetainedFiles()));
+            rewriter.scheduleCheck(request.loadId());
           }
+        });
+    transport.registerAction(
+        CheckFiles.class,
+        request -> {
+          fence.checkRound(request.roundId());
+          request.loadIds().stream()
+              .filter(id -> !legacyLoads.mustKeepFiles(id))
+              .forEach(rewriter::scheduleCheck);
         });
     transport.register(ListInventory.class, _ -> listInventory());
     transport.register(

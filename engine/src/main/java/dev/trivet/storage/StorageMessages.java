@@ -83,6 +83,9 @@ public final class StorageMessages {
       long roundId, long loadId, BucketSet buckets, boolean releasesRetainedFiles)
       implements Request<Void> {}
 
+  /** Has the {@link FileRewriter} check the files of live loads in the background. */
+  public record CheckFiles(long roundId, List<Long> loadIds) implements Request<Void> {}
+
   /** Durably adds committed entries to the worker's {@link HistoryFile}. */
   public record RecordHistory(CatalogHistory history) implements Request<Void> {}
 

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * An immutable file whose stripes alternate between one part file on each disk. Any long range is
- * one sequential read on every disk, so every scan loads the disks equally, whatever it skips.
+ * A file whose stripes alternate between one part file on each disk. Any long range is one
+ * sequential read on every disk, so every scan loads the disks equally, whatever it skips.
  *
  * @param parts the disk of each part that exists; a short file has fewer than {@code partCount}
  */

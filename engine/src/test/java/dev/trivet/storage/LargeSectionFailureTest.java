@@ -142,7 +142,6 @@ class LargeSectionFailureTest {
   @Test
   void aScanSurvivesARewriteAndAFailedDisk() {
     List<BatchReader> readers = openScan("a", new CompletableFuture<>());
-    // The second request waits if the rewrite of the first is running.
     cluster.deleteSections("a", load, 0);
     cluster.deleteSections("a", load, 1);
     assertExactScan("a");

@@ -7,13 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Clock;
 import dev.trivet.storage.StorageMessages.CompactLoads;
-import dev.trivet.storage.StorageMessages.CopySections;
-import dev.trivet.storage.StorageMessages.SectionSource;
 import dev.trivet.storage.StorageMessages.SectionSummary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -21,8 +18,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LowFreeSpaceTest {
@@ -60,39 +55,17 @@ class LowFreeSpaceTest {
   }
 
   @Test
-  void rewriteThatDoesNotFitIsListedAndRunsOnceItFits() {
+  void rewriteThatDoesNotFitRunsOnceItFits() throws IOException {
+    List<Path> oldParts = cluster.listFiles("a");
     setMaxFreeBytes(1000);
     cluster.deleteSections("a", load, 0, 1);
-    awaitRewriteState(true);
+    Clock.getSystemClock().sleep(Duration.ofMillis(200));
+    assertThat(cluster.listFiles("a")).hasSameElementsAs(oldParts);
     setMaxFreeBytes(Long.MAX_VALUE);
-    awaitRewriteState(false);
-    assertThat(listFiles("a", load.loadId()).getFirst().buckets().stream()).containsExactly(2, 3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void copyRestoresADeletedSectionInPlaceUnlessItIsDamaged(boolean isDamaged) throws IOException {
-    setMaxFreeBytes(1000);
-    cluster.deleteSections("a", load, 0, 1);
-    awaitRewriteState(true);
-    for (Path part : cluster.listFiles("a")) {
-      if (isDamaged && part.getFileName().toString().contains("-0of")) {
-        byte[] bytes = Files.readAllBytes(part);
-        bytes[0] ^= 1;
-        Files.write(part, bytes, StandardOpenOption.WRITE);
-      }
+    while (oldParts.stream().anyMatch(Files::exists)) {
+      Clock.getSystemClock().sleep(Duration.ofMillis(1));
     }
-    List<SectionSource> sources =
-        List.of(new SectionSource(0, List.of("b")), new SectionSource(1, List.of("b")));
-    cluster.call("a", new CopySections(load.loadId(), sources));
-
-    assertThat(listFiles("a", load.loadId())).hasSize(isDamaged ? 2 : 1);
-    awaitRewriteState(isDamaged);
-    cluster.stopNode("b");
-    assertThat(
-            cluster.scanRows(
-                "a", StorageCluster.createFullScan(StorageCluster.createVersion(LAYOUT, load))))
-        .hasSize((int) load.rowCount());
+    assertThat(listFiles("a", load.loadId()).getFirst().buckets().stream()).containsExactly(2, 3);
   }
 
   private void setMaxFreeBytes(long bytesPerDisk) {
@@ -117,12 +90,5 @@ class LowFreeSpaceTest {
         .filter(stored -> stored.loadId() == loadId)
         .flatMap(stored -> stored.files().stream())
         .toList();
-  }
-
-  private void awaitRewriteState(boolean isPending) {
-    while (listFiles("a", load.loadId()).stream().anyMatch(file -> file.unusedBytes() > 0)
-        != isPending) {
-      Clock.getSystemClock().sleep(Duration.ofMillis(1));
-    }
   }
 }

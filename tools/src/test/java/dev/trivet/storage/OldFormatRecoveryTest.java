@@ -7,7 +7,6 @@ import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.TokenBucket;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.ReplicaReader.SliceAddress;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,16 +51,6 @@ class OldFormatRecoveryTest {
       Files.write(path, bytes);
       assertThat(recoverLastSection()).isEmpty();
     }
-  }
-
-  @Test
-  void sectionOfATruncatedFormat2FileIsRecovered() throws IOException {
-    copyFile(FORMAT_2_FILE);
-    truncateFile();
-    ExpectedFailure.assertBugShows(
-        6,
-        "recovered section",
-        () -> assertThat(recoverLastSection()).as("recovered section").isPresent());
   }
 
   @Test

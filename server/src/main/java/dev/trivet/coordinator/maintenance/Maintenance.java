@@ -297,6 +297,8 @@ public final class Maintenance implements AutoCloseable {
                 activity,
                 inventory.excludeSections(protectedIds),
                 repairs.loadIds());
+        FileChecks.requestChecks(
+            round, inventory.excludeSections(protectedIds), checked.getStoredLoads().keySet());
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
         // With two workers away, a source may be unreadable.
         if (snapshot.getPlacement().replicas().stream()

@@ -12,10 +12,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The space that one round's moves may take on each worker. They leave room for the rewrites that
- * free moved sections and, on a worker whose buckets do not fit, for loads and spills. Repairs may
- * take that room too, but over several rounds, because a request that does not fit fails as a
- * whole.
+ * The space that one round's moves may take on each worker. On one whose buckets do not fit, they
+ * leave room for loads and spills. Repairs may take that room too, but over several rounds, because
+ * a request that does not fit fails as a whole.
  */
 final class MoveSpace {
   /** The part of its capacity that stays free on a worker whose buckets do not fit. */
@@ -60,7 +59,7 @@ final class MoveSpace {
   }
 
   /** Returns the size of the sections that the placement gives a worker, and that it lacks. */
-  long getIncomingBytes(String nodeId) {
+  private long getIncomingBytes(String nodeId) {
     return incomingBytesByNode.getOrDefault(nodeId, 0L);
   }
 
@@ -109,7 +108,6 @@ final class MoveSpace {
   private long computeAvailableBytes(String nodeId, Inventory reply, long maxBytes) {
     long capacityBytes = reply.freeBytes();
     long growthBytes = getIncomingBytes(nodeId);
-    long reservedBytes = 0;
     for (LoadInventory load : reply.loads()) {
       capacityBytes += load.storedBytes();
       Placement placement = placementsByLoad.get(load.loadId());
@@ -117,24 +115,15 @@ final class MoveSpace {
         continue;
       }
       for (FileInventory file : load.files()) {
-        long outgoingBytes =
+        growthBytes -=
             file.buckets().stream()
                 .filter(bucket -> bucket < placement.getBucketCount())
                 .filter(bucket -> !placement.getReplicas(bucket).contains(nodeId))
                 .mapToLong(bucket -> getSectionBytes(load.loadId(), bucket))
                 .sum();
-        if (outgoingBytes + file.unusedBytes() > 0) {
-          growthBytes -= outgoingBytes + file.unusedBytes();
-          reservedBytes =
-              Math.max(
-                  reservedBytes,
-                  FileInventory.computeRewriteSpace(file.getLiveBytes() - outgoingBytes));
-        }
       }
     }
-    if (growthBytes > maxBytes) {
-      reservedBytes = Math.max(reservedBytes, (long) (RESERVED_FRACTION * capacityBytes));
-    }
+    long reservedBytes = growthBytes > maxBytes ? (long) (RESERVED_FRACTION * capacityBytes) : 0;
     return Math.min(maxBytes, reply.freeBytes() - reservedBytes);
   }
 }

@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -29,7 +28,6 @@ final class RepairPlan {
   private final StoredLoad load;
   private final MoveThrottle throttle;
   private final MoveSpace space;
-  private final TemporaryMoves temporaryMoves;
   private final ReplicaMap replicaMap;
   private final Placement placement;
   private final List<List<String>> currentReplicas;
@@ -50,13 +48,11 @@ final class RepairPlan {
       ClusterInventory inventory,
       Set<String> unwritableIds,
       MoveThrottle throttle,
-      MoveSpace space,
-      TemporaryMoves temporaryMoves) {
+      MoveSpace space) {
     this.load = load;
     this.replicaMap = replicaMap;
     this.throttle = throttle;
     this.space = space;
-    this.temporaryMoves = temporaryMoves;
     this.inventory = inventory;
     copies = new CopyPlan(load.loadId(), inventory);
     this.placement = placement.withCoarserBuckets(replicaMap.getBucketCount());
@@ -88,7 +84,6 @@ final class RepairPlan {
       Set<String> unwritableIds,
       MoveThrottle throttle,
       MoveSpace space) {
-    TemporaryMoves temporaryMoves = new TemporaryMoves(snapshot, inventory, space, unwritableIds);
     Map<Long, RepairPlan> plans = new LinkedHashMap<>();
     for (StoredLoad load :
         snapshot.getTables().stream().flatMap(Table::streamStoredLoads).toList()) {
@@ -101,8 +96,7 @@ final class RepairPlan {
               inventory,
               unwritableIds,
               throttle,
-              space,
-              temporaryMoves));
+              space));
     }
     plans.values().forEach(plan -> plan.substituteRepairs.forEach(plan::planRepair));
     boolean holdsMoves = plans.values().stream().anyMatch(plan -> plan.hasRepairs);
@@ -168,11 +162,6 @@ final class RepairPlan {
       int bucket, List<String> holders, Set<String> upIds, Set<String> noCopyIds) {
     List<String> current = currentReplicas.get(bucket);
     List<String> placed = placement.getReplicas(bucket);
-    Optional<List<String>> temporary = temporaryMoves.findReplicas(load.loadId(), bucket);
-    if (temporary.isPresent() && holders.containsAll(current)) {
-      planCopies(bucket, holders, temporary.get());
-      return;
-    }
     if (current.equals(placed) && holders.containsAll(placed)) {
       return;
     }

@@ -7,7 +7,6 @@ import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.catalog.Table;
 import dev.trivet.io.Clock;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.Deletions;
@@ -44,28 +43,14 @@ class MoveSpaceTest {
   /** Its first bucket is as large as all others together. */
   private static final long SKEWED_LOAD_ID = 100;
 
-  private record DataFile(String nodeId, long loadId, BucketSet buckets, BucketSet writtenBuckets) {
+  /** Holes free the space of its deleted sections; {@code SectionEraserTest} shows that. */
+  private record DataFile(String nodeId, long loadId, BucketSet buckets) {
     long getBytes() {
-      return streamSectionBytes(loadId, writtenBuckets).sum();
-    }
-
-    DataFile withBuckets(IntStream newBuckets) {
-      return new DataFile(nodeId, loadId, BucketSet.of(newBuckets), writtenBuckets);
-    }
-
-    long getLiveBytes() {
       return streamSectionBytes(loadId, buckets).sum();
     }
 
     FileInventory createInventory() {
-      long liveBytes = getLiveBytes();
-      boolean isSparse = liveBytes < 0.9 * getBytes();
-      return new FileInventory(
-          buckets,
-          streamSectionBytes(loadId, buckets).toArray(),
-          isSparse ? getBytes() - liveBytes : 0,
-          BucketSet.of(
-              writtenBuckets.stream().filter(bucket -> isSparse && !buckets.contains(bucket))));
+      return new FileInventory(buckets, streamSectionBytes(loadId, buckets).toArray(), false);
     }
   }
 
@@ -91,7 +76,6 @@ class MoveSpaceTest {
     storeLoads(loadCount, 0.97);
     resizeCluster(workerCount);
     assertMoveIsComplete();
-    assertThat(files).allMatch(file -> file.createInventory().unusedBytes() == 0);
   }
 
   @Test
@@ -156,7 +140,6 @@ class MoveSpaceTest {
     placement = placement.withReplacedNodes(downIds);
     runRounds();
     assertMoveIsComplete();
-    assertThat(files).allMatch(file -> file.createInventory().unusedBytes() == 0);
   }
 
   @Test
@@ -167,7 +150,7 @@ class MoveSpaceTest {
   }
 
   @Test
-  void temporaryCopiesLeaveNoSparseFileOnTheirSubstitutes() {
+  void replacementAmongFiveWorkersEnds() {
     placement = Placement.create(createNodes(5));
     storeLoads(1, 0.64);
     replaceLastWorker();
@@ -179,13 +162,7 @@ class MoveSpaceTest {
     storeLoads(1, 0.73);
     mayFailCopies = true;
     replaceLastWorker();
-    ExpectedFailure.assertBugShows(
-        441,
-        "unused bytes",
-        () ->
-            assertThat(files.stream().mapToLong(file -> file.createInventory().unusedBytes()).sum())
-                .as("unused bytes")
-                .isZero());
+    assertMoveIsComplete();
   }
 
   @Test
@@ -198,9 +175,7 @@ class MoveSpaceTest {
     placement = placement.withNodes(createNodes(3));
     capacityBytesByNode.put("w2", capacityBytesByNode.get("w0"));
     IntStream.range(0, MAX_ROUND_COUNT).forEach(_ -> runRound());
-    assertThat(files.stream().mapToInt(file -> file.buckets.size()).sum())
-        .as("stored copies")
-        .isEqualTo(2 * BUCKET_COUNT * mapsByLoad.size());
+    assertMoveIsComplete();
   }
 
   @Test
@@ -290,6 +265,9 @@ class MoveSpaceTest {
     assertThat(laggingIds).isEmpty();
     assertThat(mapsByLoad.values())
         .allMatch(map -> ReplicaMaps.listReplicas(map).equals(placement.replicas()));
+    assertThat(files.stream().mapToInt(file -> file.buckets.size()).sum())
+        .as("stored copies")
+        .isEqualTo(2 * BUCKET_COUNT * mapsByLoad.size());
   }
 
   private void storeLoads(int loadCount, double usedFraction) {
@@ -313,8 +291,7 @@ class MoveSpaceTest {
   }
 
   private void addFile(String nodeId, long loadId, IntStream buckets) {
-    BucketSet bucketSet = BucketSet.of(buckets);
-    files.add(new DataFile(nodeId, loadId, bucketSet, bucketSet));
+    files.add(new DataFile(nodeId, loadId, BucketSet.of(buckets)));
   }
 
   private long getUsedBytes(String nodeId) {
@@ -394,18 +371,7 @@ class MoveSpaceTest {
   }
 
   private void copySections(String nodeId, CopySections request) {
-    Set<Integer> buckets =
-        new HashSet<>(request.sections().stream().map(SectionSource::bucket).toList());
-    files.replaceAll(
-        file ->
-            file.nodeId.equals(nodeId) && file.loadId == request.loadId()
-                ? file.withBuckets(
-                    IntStream.concat(
-                        file.buckets.stream(),
-                        file.createInventory().restorableBuckets().stream()
-                            .filter(buckets::remove)))
-                : file);
-    BucketSet copied = BucketSet.of(buckets.stream().mapToInt(Integer::intValue));
+    BucketSet copied = BucketSet.of(request.sections().stream().mapToInt(SectionSource::bucket));
     if (streamSectionBytes(request.loadId(), copied).sum() > getFreeBytes(nodeId)) {
       assertThat(mayFailCopies).as("a copy may exceed the disk of " + nodeId).isTrue();
       assertThat(request.sections())
@@ -413,7 +379,7 @@ class MoveSpaceTest {
           .singleElement()
           .matches(section -> needsRepair(request.loadId(), section.bucket()));
       failedRoundsByNode.put(nodeId, roundNumber);
-    } else if (!buckets.isEmpty()) {
+    } else {
       addFile(nodeId, request.loadId(), copied.stream());
     }
   }
@@ -428,28 +394,22 @@ class MoveSpaceTest {
         < 2;
   }
 
-  /** Also rewrites the sparse files that fit. */
   private void deleteSurplusSections(Set<Long> movingIds) {
-    for (int index = 0; index < files.size(); index++) {
-      DataFile file = files.get(index);
-      ReplicaMap map = mapsByLoad.get(file.loadId);
-      DataFile remaining =
-          file.withBuckets(
-              file.buckets.stream()
-                  .filter(
-                      bucket ->
-                          movingIds.contains(file.loadId)
-                              || map.getReplicas(bucket).contains(file.nodeId)));
-      boolean isRewritten =
-          remaining.createInventory().unusedBytes() > 0
-              && FileInventory.computeRewriteSpace(remaining.getLiveBytes())
-                  <= getFreeBytes(file.nodeId);
-      files.set(
-          index,
-          isRewritten
-              ? new DataFile(file.nodeId, file.loadId, remaining.buckets, remaining.buckets)
-              : remaining);
-    }
+    files.replaceAll(
+        file ->
+            movingIds.contains(file.loadId)
+                ? file
+                : new DataFile(
+                    file.nodeId,
+                    file.loadId,
+                    BucketSet.of(
+                        file.buckets.stream()
+                            .filter(
+                                bucket ->
+                                    mapsByLoad
+                                        .get(file.loadId)
+                                        .getReplicas(bucket)
+                                        .contains(file.nodeId)))));
     files.removeIf(file -> file.buckets.size() == 0);
   }
 
