@@ -139,6 +139,11 @@ public final class Disk {
     return runOperation("open", name, () -> new DiskFile(this, name, null, false));
   }
 
+  /** Like {@link #open}, but reads bypass the page cache if the file system allows that. */
+  public DiskFile openUncached(String name) {
+    return runOperation("open", name, () -> new DiskFile(this, name, null, true));
+  }
+
   public boolean exists(String name) {
     return trackOperation(0, () -> Files.exists(resolve(name)));
   }

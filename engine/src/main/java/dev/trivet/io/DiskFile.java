@@ -8,10 +8,12 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,8 +33,11 @@ import org.jspecify.annotations.Nullable;
  * know which bytes are missing.
  */
 public final class DiskFile implements AutoCloseable {
-  /** Positions and lengths in an uncached file are multiples of this. */
+  /** Positions and lengths in a file of {@link Disk#createUncached} are multiples of this. */
   static final int ALIGNMENT_BYTES = 4096;
+
+  /** The largest logical block of a Linux device. A misaligned read would look like damage. */
+  private static final int MAX_BLOCK_BYTES = 64 << 10;
 
   private final Disk disk;
   private final String name;
@@ -56,10 +61,11 @@ public final class DiskFile implements AutoCloseable {
     this.name = name;
     this.writeState = writeState;
     this.isUncached = isUncached;
-    // A throttled disk stands for a device of its own, which charges for cached bytes too.
-    channel =
-        openChannel(
-            disk.resolve(name), writeState != null, isUncached && !disk.getThrottle().isActive());
+    boolean isNew = writeState != null;
+    // The calibration of a throttled disk measures the throttle, which charges for cached bytes
+    // too.
+    boolean isDirect = isUncached && !(isNew && disk.getThrottle().isActive());
+    channel = openChannel(disk.resolve(name), isNew, isDirect);
     size = channel.size();
   }
 
@@ -166,6 +172,10 @@ public final class DiskFile implements AutoCloseable {
 
   /** Reads or writes all of {@code buffer}, on the disk's thread. */
   void transfer(ByteBuffer buffer, long position, boolean isWrite) {
+    if (isUncached && writeState == null) {
+      readEnclosingBlocks(buffer, position);
+      return;
+    }
     while (buffer.hasRemaining()) {
       long filePosition = position + buffer.position();
       disk.runOperation(
@@ -179,18 +189,34 @@ public final class DiskFile implements AutoCloseable {
     }
   }
 
+  /** O_DIRECT needs an aligned position, length and address. The file's last block is short. */
+  private void readEnclosingBlocks(ByteBuffer destination, long position) {
+    int skippedBytes = (int) (position % MAX_BLOCK_BYTES);
+    int requiredBytes = skippedBytes + destination.remaining();
+    long alignedBytes = (long) Math.ceilDiv(requiredBytes, MAX_BLOCK_BYTES) * MAX_BLOCK_BYTES;
+    try (Arena arena = Arena.ofConfined()) {
+      ByteBuffer blocks = arena.allocate(alignedBytes, MAX_BLOCK_BYTES).asByteBuffer();
+      while (blocks.position() < requiredBytes) {
+        long filePosition = position - skippedBytes + blocks.position();
+        disk.runOperation("read", name, () -> getByteCount(channel.read(blocks, filePosition)));
+      }
+      destination.put(blocks.slice(skippedBytes, destination.remaining()));
+    }
+  }
+
   /** With a same-thread executor this is pread and pwrite, and no interrupt closes the channel. */
   private static AsynchronousFileChannel openChannel(Path path, boolean isNew, boolean isDirect)
       throws IOException {
+    Set<OpenOption> options = isNew ? Set.of(CREATE, READ, WRITE) : Set.of(READ);
     if (isDirect) {
       try {
-        return AsynchronousFileChannel.open(
-            path, Set.of(CREATE, READ, WRITE, findDirectOption()), ImmediateEventExecutor.INSTANCE);
+        Set<OpenOption> directOptions = new HashSet<>(options);
+        directOptions.add(findDirectOption());
+        return AsynchronousFileChannel.open(path, directOptions, ImmediateEventExecutor.INSTANCE);
       } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
         // Some file systems refuse O_DIRECT. Any other failure repeats below.
       }
     }
-    Set<OpenOption> options = isNew ? Set.of(CREATE, READ, WRITE) : Set.of(READ);
     return AsynchronousFileChannel.open(path, options, ImmediateEventExecutor.INSTANCE);
   }
 

@@ -132,7 +132,8 @@ final class DiskQueue {
     request.account.addDiskUsage(this, usage);
     meter.addUsage(usage);
     // The kernel writes back later, so an unthrottled write does not show the device's time.
-    if (throttleNanos > 0 || !request.isWrite) {
+    // An uncached read does not show how much the page cache saves queries.
+    if (throttleNanos > 0 || !(request.isWrite || request.file.isUncached())) {
       meter.addTransfer(usage, isSeek, throttleNanos == 0);
     }
     awaitThrottle(request.isServed());

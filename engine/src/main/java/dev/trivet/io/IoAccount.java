@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** The I/O of one query or load on one node: its counters, and its priority on every bucket. */
 public final class IoAccount {
   private final long id;
+  private final boolean isUncached;
   private final Map<DiskQueue, Usage> diskUsages = new ConcurrentHashMap<>(4);
   private volatile Priority priority = Priority.URGENT;
   private Usage sent = Usage.NONE;
@@ -23,7 +24,25 @@ public final class IoAccount {
    * its own account of that identifier (see {@link Transport#addAccount}).
    */
   public IoAccount(long id) {
+    this(id, false);
+  }
+
+  private IoAccount(long id, boolean isUncached) {
     this.id = id;
+    this.isUncached = isUncached;
+  }
+
+  /** Returns an account that is charged to this one, and reads data files from their devices. */
+  public IoAccount createUncachedView() {
+    IoAccount view = new IoAccount(id, true);
+    view.setPriority(priority);
+    view.mergeInto(this);
+    return view;
+  }
+
+  /** Returns whether data files are opened with {@link Disk#openUncached} for this account. */
+  public boolean isUncached() {
+    return isUncached;
   }
 
   public long getId() {

@@ -93,7 +93,7 @@ final class Scrubber {
     long startNanos = clock.getNanoTime();
     verifier.verifySuspectSections();
     try {
-      store.retryRecovery(account);
+      store.retryRecovery(verifier.account());
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
       LOG.error("could not recover a data file: {}", e.getMessage());

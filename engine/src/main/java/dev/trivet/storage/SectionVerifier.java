@@ -13,10 +13,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 
-/** Reads stored files in order to mark their sections as suspect, or as intact again. */
+/**
+ * Reads stored files in order to mark their sections as suspect, or as intact again. It bypasses
+ * the page cache, which can hold an intact copy of a block that the device has lost.
+ */
 record SectionVerifier(SectionStore store, IoAccount account) {
   /** The pages that all confirmations read at once. A larger page is read alone. */
   static final int MAX_CONFIRMATION_BYTES = 2 << 20;
+
+  SectionVerifier {
+    account = account.createUncachedView();
+  }
 
   static Map<StripedFile, List<Section>> groupByFile(List<Section> sections) {
     return sections.stream().collect(Collectors.groupingBy(Section::file));

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * have ended, so that a worker holds no descriptors for its many files.
  */
 final class StripedFileReader implements AutoCloseable {
-  private record PartKey(long fileId, int part) {}
+  private record PartKey(long fileId, int part, boolean isUncached) {}
 
   private final Map<PartKey, DiskFile> openParts = new HashMap<>();
 
@@ -33,7 +33,8 @@ final class StripedFileReader implements AutoCloseable {
       for (int part = 0; part < file.partCount(); part++) {
         List<FileSpan> spans = file.findSpans(ranges, part);
         if (!spans.isEmpty()) {
-          reads.add(openPart(file, part).readAsync(spans, destination, account));
+          reads.add(
+              openPart(file, part, account.isUncached()).readAsync(spans, destination, account));
         }
       }
     } catch (TrivetException e) {
@@ -50,12 +51,16 @@ final class StripedFileReader implements AutoCloseable {
     openParts.values().forEach(DiskFile::close);
   }
 
-  private DiskFile openPart(StripedFile file, int part) {
+  private DiskFile openPart(StripedFile file, int part, boolean isUncached) {
     Disk disk = file.parts().get(part);
     if (disk == null) {
       throw new TrivetException(SqlState.DATA_CORRUPTED, file.getPartName(part) + " is on no disk");
     }
     return openParts.computeIfAbsent(
-        new PartKey(file.fileId(), part), _ -> disk.open(file.getPartName(part)));
+        new PartKey(file.fileId(), part, isUncached),
+        _ ->
+            isUncached
+                ? disk.openUncached(file.getPartName(part))
+                : disk.open(file.getPartName(part)));
   }
 }

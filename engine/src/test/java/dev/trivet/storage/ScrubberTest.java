@@ -1,6 +1,7 @@
 package dev.trivet.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
@@ -11,10 +12,12 @@ import dev.trivet.io.ManualClock;
 import dev.trivet.io.Sizing;
 import dev.trivet.storage.StorageMessages.LoadInventory;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,6 +28,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ScrubberTest {
+  private static final Path IO_COUNTERS = Path.of("/proc/self/io");
+
   private final ManualClock clock = new ManualClock();
   private List<Path> files;
   private List<Disk> disks;
@@ -156,6 +161,38 @@ class ScrubberTest {
     assertThat(reply).isNotDone();
     permits.release(SectionVerifier.MAX_CONFIRMATION_BYTES);
     assertThat(Futures.await(reply).buckets().size()).isEqualTo(StorageCluster.BUCKET_COUNT);
+  }
+
+  @Test
+  void aPassReadsTheDeviceAlthoughEveryPageIsCached() throws IOException {
+    assertReadsDevice(this::runPass);
+  }
+
+  @Test
+  void aSuspectSectionCountsAgainOnlyAfterAReadOfTheDevice() throws IOException {
+    store.listIntactSections().forEach(section -> store.markCorrupt(section, "injected"));
+    assertReadsDevice(scrubber::retryFailedReads);
+  }
+
+  private void assertReadsDevice(Runnable verification) throws IOException {
+    assumeTrue(Files.exists(IO_COUNTERS), "the kernel does not count reads from devices");
+    assumeTrue(
+        List.of("ext4", "xfs").contains(Files.getFileStore(files.getFirst()).type()),
+        "the temporary directory may not be on a block device");
+    long cachedBytes = 0;
+    for (Path file : files) {
+      cachedBytes += Files.readAllBytes(file).length;
+    }
+    long initialBytes = readDeviceByteCount();
+    verification.run();
+    assertThat(readDeviceByteCount() - initialBytes).isGreaterThanOrEqualTo(cachedBytes);
+    assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
+  }
+
+  private static long readDeviceByteCount() throws IOException {
+    Properties counters = new Properties();
+    counters.load(new StringReader(Files.readString(IO_COUNTERS)));
+    return Long.parseLong(counters.getProperty("read_bytes"));
   }
 
   private void openStore() {
