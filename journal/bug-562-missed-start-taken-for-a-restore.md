@@ -15,4 +15,4 @@ been restored, but would then be a single old disk, which catches up. Reads and 
 
 **Test.** The second case of `ForeignDirectoryTest.missedRemovalAndALostDiskAreNoSignOfARestore`,
 `readsContinueAfterAMissedStartWhileAnotherWorkerIsDown`, and
-`RestoredWorkersTest.workerThatMissedAStartIsNotForeignWhileAnotherIsDown`.
+`RestoreDetectorTest.classifiesWorkers`.

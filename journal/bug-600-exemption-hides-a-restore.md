@@ -13,4 +13,4 @@ removal.
 **Cost.** One more component in catalog format 5. After a restart of all coordinators, each worker syncs a small file,
 and the leader adds a few entries. Each entry compares the load ids of the tables that it changes. None of it was timed.
 
-**Test.** `RestoredWorkersTest.lossOfAnEarlierConfirmationIsForeignWhetherAnotherIsDownOrEmpty` fails without the fix.
+**Test.** `RestoreDetectorTest.classifiesWorkers` fails without the fix.

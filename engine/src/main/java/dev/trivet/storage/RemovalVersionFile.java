@@ -3,33 +3,45 @@ package dev.trivet.storage;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
+import dev.trivet.storage.StorageMessages.RecordMissingLoads;
 import dev.trivet.storage.StorageMessages.RecordRemoval;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /**
  * The last catalog version that removed loads, as far as a worker has followed them without a gap.
  * Unlike the {@link HistoryFile} of a restored directory, it stays old when later commits arrive.
+ * The file also lists the loads that lacked sections when the worker last had all removals.
  */
 final class RemovalVersionFile {
   private static final String FILE_NAME = "removal-version";
 
-  record Contents(long version) {}
+  record Contents(long version, Set<Long> missingLoadIds) {
+    Contents {
+      // The files of release 4b242d6e have none.
+      missingLoadIds = Objects.requireNonNullElse(missingLoadIds, Set.of());
+    }
+  }
 
   private final List<Disk> disks;
 
   /** Advances even on full disks, which only the deletions that it permits can free. */
   private volatile long version;
 
+  private volatile Set<Long> missingLoadIds;
   private long writtenVersion;
 
   RemovalVersionFile(List<Disk> disks) {
     this.disks = disks;
-    version =
+    Contents newest =
         disks.stream()
             .flatMap(disk -> RecordFiles.readRecord(disk, FILE_NAME, Contents.class).stream())
-            .mapToLong(Contents::version)
-            .max()
-            .orElse(0);
+            .max(Comparator.comparingLong(Contents::version))
+            .orElse(new Contents(0, Set.of()));
+    version = newest.version;
+    missingLoadIds = newest.missingLoadIds;
     writtenVersion = version;
   }
 
@@ -37,10 +49,24 @@ final class RemovalVersionFile {
     return version;
   }
 
+  Set<Long> getMissingLoadIds() {
+    return missingLoadIds;
+  }
+
+  /** Throws unless the ids are durable. */
+  synchronized void recordMissingLoads(RecordMissingLoads request) {
+    if (!missingLoadIds.equals(request.loadIds())) {
+      RecordFiles.writeCopies(disks, FILE_NAME, new Contents(version, request.loadIds()));
+      missingLoadIds = request.loadIds();
+    }
+  }
+
   synchronized void replaceVersion(long newVersion) {
     version = newVersion;
     writtenVersion =
-        RecordFiles.tryWriteCopies(disks, FILE_NAME, new Contents(newVersion)) ? newVersion : 0;
+        RecordFiles.tryWriteCopies(disks, FILE_NAME, new Contents(newVersion, missingLoadIds))
+            ? newVersion
+            : 0;
   }
 
   /** Throws unless the version is durable. */
@@ -53,7 +79,7 @@ final class RemovalVersionFile {
     }
     version = Math.max(version, request.version());
     if (writtenVersion < request.version()) {
-      RecordFiles.writeCopies(disks, FILE_NAME, new Contents(version));
+      RecordFiles.writeCopies(disks, FILE_NAME, new Contents(version, missingLoadIds));
       writtenVersion = version;
     }
   }

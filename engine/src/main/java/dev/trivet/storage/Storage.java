@@ -26,6 +26,7 @@ import dev.trivet.storage.StorageMessages.ListLegacyLoads;
 import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StorageMessages.PreserveLegacyLoads;
 import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.StorageMessages.RecordMissingLoads;
 import dev.trivet.storage.StorageMessages.RecordRemoval;
 import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.StorageMessages.SealLoad;
@@ -144,6 +145,7 @@ public final class Storage implements AutoCloseable {
     transport.register(ConfirmLoad.class, this::confirmLoad);
     transport.registerAction(RecordHistory.class, this::recordHistory);
     transport.registerAction(RecordRemoval.class, removalFile::recordRemoval);
+    transport.registerAction(RecordMissingLoads.class, removalFile::recordMissingLoads);
     transport.registerAction(ReleaseForeignFiles.class, this::releaseForeignFiles);
     Scrubber scrubber = new Scrubber(store, disks, Clock.getSystemClock());
     backgroundThreads =
@@ -239,7 +241,8 @@ public final class Storage implements AutoCloseable {
         staging.listLoadIds(),
         historyFile.getHistory(),
         diskSet.getFreeBytes(),
-        removalFile.getVersion());
+        removalFile.getVersion(),
+        removalFile.getMissingLoadIds());
   }
 
   private Inventory beginRound(BeginRound request) {

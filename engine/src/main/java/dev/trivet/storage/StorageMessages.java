@@ -92,6 +92,9 @@ public final class StorageMessages {
   /** Advances the {@link RemovalVersionFile}. Fails if that is below {@code requiredVersion}. */
   public record RecordRemoval(long requiredVersion, long version) implements Request<Void> {}
 
+  /** Replaces the missing loads in the {@link RemovalVersionFile}. */
+  public record RecordMissingLoads(Set<Long> loadIds) implements Request<Void> {}
+
   /**
    * Deletes loads of other histories, and has the worker forget all entries but {@code history}.
    */
@@ -155,20 +158,22 @@ public final class StorageMessages {
    * @param stagedLoadIds the loads with rows that are not sealed yet
    * @param history the catalog entries that the worker knows of
    * @param freeBytes the free space of the disks that it writes to
+   * @param missingLoadIds those of the last {@link RecordMissingLoads}
    */
   public record Inventory(
       List<LoadInventory> loads,
       List<Long> stagedLoadIds,
       CatalogHistory history,
       long freeBytes,
-      long removalVersion) {
+      long removalVersion,
+      Set<Long> missingLoadIds) {
     /** Describes a worker that has recorded no removal. */
     public Inventory(
         List<LoadInventory> loads,
         List<Long> stagedLoadIds,
         CatalogHistory history,
         long freeBytes) {
-      this(loads, stagedLoadIds, history, freeBytes, 0);
+      this(loads, stagedLoadIds, history, freeBytes, 0, Set.of());
     }
   }
 

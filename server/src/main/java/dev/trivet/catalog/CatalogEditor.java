@@ -156,17 +156,21 @@ final class CatalogEditor {
         labels,
         null,
         lacksSingleRecord,
-        needsRemovalRecord() ? removals.withTargetVersion(version) : removals,
+        buildRemovalState(),
         disksByNode);
   }
 
   /** A start counts too, because the history does not say which workers have stored it. */
-  private boolean needsRemovalRecord() {
+  private RemovalState buildRemovalState() {
     if (CatalogHistory.isConfirmationOffset(entryId - version)) {
-      return tables.values().stream().anyMatch(table -> !table.loads().isEmpty());
+      return tables.values().stream().anyMatch(table -> !table.loads().isEmpty())
+          ? removals.withStart(version)
+          : removals;
     }
-    return !collectChangedLoadIds(tables, initialState.tables())
-        .containsAll(collectChangedLoadIds(initialState.tables(), tables));
+    return collectChangedLoadIds(tables, initialState.tables())
+            .containsAll(collectChangedLoadIds(initialState.tables(), tables))
+        ? removals
+        : removals.withRemoval(version);
   }
 
   /** Returns the loads of those {@code tables} that are not the same object in {@code others}. */

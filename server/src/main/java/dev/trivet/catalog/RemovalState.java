@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The removal versions that workers have durably stored. A worker that reports a lower one than it
@@ -13,13 +14,20 @@ import java.util.Map;
  * @param nodeIds the workers that have confirmed {@code version}
  * @param earlierVersions by node id, the last version that each other worker has confirmed
  * @param targetVersion the last entry that removed loads, or that confirmed a start with loads
+ * @param lastRemovalVersion the last entry that removed loads
  */
 public record RemovalState(
-    long version, List<String> nodeIds, Map<String, Long> earlierVersions, long targetVersion) {
-  public static final RemovalState NONE = new RemovalState(0, List.of(), Map.of(), 0);
+    long version,
+    List<String> nodeIds,
+    Map<String, Long> earlierVersions,
+    long targetVersion,
+    Long lastRemovalVersion) {
+  public static final RemovalState NONE = new RemovalState(0, List.of(), Map.of(), 0, 0L);
 
   public RemovalState {
     targetVersion = Math.max(targetVersion, version);
+    // A snapshot of format 5 has only this upper bound.
+    lastRemovalVersion = Objects.requireNonNullElse(lastRemovalVersion, targetVersion);
   }
 
   /** Returns the last version that the worker has confirmed, or 0. */
@@ -37,8 +45,12 @@ public record RemovalState(
     return nodeIds.isEmpty() ? findMaxConfirmedVersion(earlierVersions.keySet()) : version;
   }
 
-  RemovalState withTargetVersion(long newVersion) {
-    return new RemovalState(version, nodeIds, earlierVersions, newVersion);
+  RemovalState withRemoval(long entryVersion) {
+    return new RemovalState(version, nodeIds, earlierVersions, entryVersion, entryVersion);
+  }
+
+  RemovalState withStart(long entryVersion) {
+    return new RemovalState(version, nodeIds, earlierVersions, entryVersion, lastRemovalVersion);
   }
 
   RemovalState withConfirmation(Change.ConfirmRemoval confirmation) {
@@ -53,6 +65,9 @@ public record RemovalState(
             .sorted()
             .toList();
     currentIds.forEach(versions::remove);
-    return new RemovalState(newVersion, currentIds, Map.copyOf(versions), targetVersion);
+    // A version above the target is no start's, so it is a removal's.
+    long removalVersion = newVersion > targetVersion ? newVersion : lastRemovalVersion;
+    return new RemovalState(
+        newVersion, currentIds, Map.copyOf(versions), targetVersion, removalVersion);
   }
 }

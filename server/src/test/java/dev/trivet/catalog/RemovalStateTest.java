@@ -19,8 +19,27 @@ class RemovalStateTest {
             .withConfirmation(new ConfirmRemoval(5, List.of("a", "b", "c")))
             .withConfirmation(new ConfirmRemoval(9, List.of("b")));
 
-    assertThat(state).isEqualTo(new RemovalState(9, List.of("a", "b"), Map.of("c", 5L), 9));
+    assertThat(state).isEqualTo(new RemovalState(9, List.of("a", "b"), Map.of("c", 5L), 9, 9L));
     assertThat(state.withConfirmation(new ConfirmRemoval(12, List.of())).findMaxConfirmedVersion())
+        .isEqualTo(9);
+  }
+
+  @Test
+  void startAdvancesOnlyTheTargetVersion() {
+    RemovalState state =
+        RemovalState.NONE
+            .withRemoval(5)
+            .withStart(9)
+            .withConfirmation(new ConfirmRemoval(9, List.of("a")));
+
+    assertThat(state).isEqualTo(new RemovalState(9, List.of("a"), Map.of(), 9, 5L));
+  }
+
+  @Test
+  void targetVersionOfFormat5CountsAsARemoval() {
+    byte[] bytes = Serialization.toBytes(new Format5State(5, List.of("a"), Map.of(), 9));
+
+    assertThat(Serialization.fromBytes(bytes, RemovalState.class).lastRemovalVersion())
         .isEqualTo(9);
   }
 
@@ -46,8 +65,11 @@ class RemovalStateTest {
                 false));
 
     assertThat(Serialization.fromBytes(bytes, CatalogState.class).removals())
-        .isEqualTo(new RemovalState(9, List.of("a", "b"), Map.of(), 9));
+        .isEqualTo(new RemovalState(9, List.of("a", "b"), Map.of(), 9, 9L));
   }
+
+  record Format5State(
+      long version, List<String> nodeIds, Map<String, Long> earlierVersions, long targetVersion) {}
 
   record EarlierState(
       long version,

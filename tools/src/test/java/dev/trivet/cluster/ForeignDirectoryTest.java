@@ -1,6 +1,5 @@
 package dev.trivet.cluster;
 
-import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -253,26 +252,88 @@ class ForeignDirectoryTest extends LoadFixture {
     waitForExactlyTwoCopies();
   }
 
-  @Test
-  void dropFreesFilesAfterARestartWhileRowsAreMissing() throws Exception {
+  /** The rows are lost before the drop, or while the coordinator is down. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropFreesFilesAfterARestartWhileRowsAreMissing(boolean losesRowsFirst) throws Exception {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     commitLoad(0);
-    waitForMaintenanceRounds();
-    backUpNodes(cluster.getWorkerIds());
-    executeSql("CREATE TABLE lost AS SELECT 1 AS i");
-    List<Path> files = restoreWorkers(cluster.getWorkerIds());
-    cluster.getWorkerIds().forEach(cluster::startNode);
-    waitUntilAllWorkersAreCatchingUp();
+    List<Path> files = listDataFiles();
+    if (losesRowsFirst) {
+      loseNewTable();
+    } else {
+      executeSql("CREATE TABLE lost AS SELECT 1 AS i");
+    }
     try (SqlClient reader = new SqlClient(cluster.connect())) {
       reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t");
       executeSql("DROP TABLE t");
       cluster.killNode(COORDINATOR);
     }
+    if (!losesRowsFirst) {
+      cluster.getWorkerIds().forEach(cluster::killNode);
+      for (Path file : listDataFiles()) {
+        if (!files.contains(file)) {
+          Files.delete(file);
+        }
+      }
+      cluster.getWorkerIds().forEach(cluster::startNode);
+    }
+    assertThat(files).allMatch(Files::exists);
     cluster.startNode(COORDINATOR);
     waitUntilAllWorkersAreCatchingUp();
-    waitForHistoryDistributions();
 
-    assertBugShows(752, "Expecting no elements", () -> assertThat(files).noneMatch(Files::exists));
+    waitUntilDeleted(files);
+  }
+
+  @Test
+  void missedDropFreesFilesIfRowsWereAlreadyMissing() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    List<Path> files = listDataFiles();
+    loseNewTable();
+    waitForHistoryDistributions();
+    cluster.killNode("worker-1");
+    executeSql("DROP TABLE t");
+
+    cluster.startNode("worker-1");
+
+    waitUntilDeleted(files);
+  }
+
+  /** A documented limit: these workers have the same files as ones that were only down. */
+  @Test
+  void dropThatNoWorkerRecordedTakesEffectOnRestoredWorkers() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    cluster.getWorkerIds().forEach(cluster::killNode);
+    dropTableUnchecked();
+    for (String nodeId : cluster.getWorkerIds()) {
+      restoreDisks(nodeId);
+    }
+    List<Path> files = listDataFiles();
+
+    startNodes(cluster.getWorkerIds());
+
+    waitUntilDeleted(files);
+    assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
+  }
+
+  /** Creates a table, and restarts the workers on a backup from before it. */
+  private void loseNewTable() throws Exception {
+    waitForMaintenanceRounds();
+    backUpNodes(cluster.getWorkerIds());
+    executeSql("CREATE TABLE lost AS SELECT 1 AS i");
+    restoreWorkers(cluster.getWorkerIds());
+    cluster.getWorkerIds().forEach(cluster::startNode);
+    waitUntilAllWorkersAreCatchingUp();
+  }
+
+  private static void waitUntilDeleted(List<Path> files) {
+    assertThat(files).isNotEmpty();
+    InProcessCluster.waitUntil(
+        "the unused files are deleted", () -> files.stream().noneMatch(Files::exists));
   }
 
   private void waitUntilAllWorkersAreCatchingUp() {
@@ -297,8 +358,7 @@ class ForeignDirectoryTest extends LoadFixture {
 
     executeSql("DROP TABLE t");
 
-    assertThat(files).isNotEmpty();
-    InProcessCluster.waitUntil("t is collected", () -> files.stream().noneMatch(Files::exists));
+    waitUntilDeleted(files);
   }
 
   @Test

@@ -11,7 +11,9 @@ import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.LoadInventory;
+import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +110,15 @@ record ClusterInventory(
                 .forEach(
                     bucket -> holders.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(nodeId)));
     return holders;
+  }
+
+  /** Returns whether a section of {@code load} is on no worker. */
+  boolean lacksSection(StoredLoad load) {
+    BitSet storedBuckets = new BitSet();
+    for (String nodeId : getNodeIds()) {
+      getBuckets(nodeId, load.loadId()).stream().forEach(storedBuckets::set);
+    }
+    return !load.buckets().stream().allMatch(storedBuckets::get);
   }
 
   /** Returns the workers that have a load, or know of an entry, that {@code history} lacks. */

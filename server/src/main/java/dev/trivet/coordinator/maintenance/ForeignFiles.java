@@ -7,12 +7,12 @@ import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.maintenance.RestoreDetector.WorkerVerdict;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Transport;
 import dev.trivet.storage.StorageMessages.ReleaseForeignFiles;
-import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -24,9 +24,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the workers whose files belong to another catalog, newer or older. It may need any of those
- * files, including those of loads that this one has aborted, merged or dropped, so nothing is
- * deleted there until an operator releases them.
+ * Records and releases the workers whose files {@link RestoreDetector} attributes to another
+ * catalog. It may need any of those files, including those of loads that this one has aborted,
+ * merged or dropped, so nothing is deleted there until an operator releases them.
  */
 public record ForeignFiles(Catalog catalog, Membership membership, Transport transport) {
   private static final Logger LOG = LoggerFactory.getLogger(ForeignFiles.class);
@@ -44,9 +44,10 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
         ClusterInventory.fetch(transport, membership, membership.getUpWorkers());
     CatalogState state = readState();
     Map<String, ReleaseForeignFiles> requests = new TreeMap<>();
-    Set<String> nodeIds = findWorkers(earlier, inventory, state);
+    RestoreDetector detector = new RestoreDetector(earlier, inventory, state);
+    List<String> nodeIds = detector.listWorkers(WorkerVerdict.FOREIGN);
     if (!nodeIds.isEmpty()) {
-      checkTablesAreStored(earlier, state, inventory, lostTableNames);
+      checkTablesAreStored(state, detector.getMissingLoadIds(), lostTableNames);
     }
     for (String nodeId : nodeIds) {
       List<Long> loadIds = inventory.findForeignLoads(nodeId, state.history());
@@ -76,10 +77,11 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
       Set<String> nodeIds = new TreeSet<>(recordedIds);
       nodeIds.removeAll(inventory.getNodeIds());
       nodeIds.removeIf(nodeId -> !snapshot.getPlacement().isMember(nodeId));
-      nodeIds.addAll(findWorkers(earlier, inventory, snapshot.getState()));
+      RestoreDetector detector = new RestoreDetector(earlier, inventory, snapshot.getState());
+      nodeIds.addAll(detector.listWorkers(WorkerVerdict.FOREIGN));
       boolean wasLacking = snapshot.getState().lacksSingleRecord();
       boolean isLacking =
-          lacksSingleRecord(snapshot.getState(), inventory)
+          detector.lacksSingleRecord()
               || (wasLacking && !inventory.getNodeIds().containsAll(nodeIds));
       if (List.copyOf(nodeIds).equals(recordedIds) && isLacking == wasLacking) {
         return snapshot.getState();
@@ -92,36 +94,16 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
     return readState();
   }
 
-  /** Returns the workers with foreign files. The arguments must have been read in their order. */
-  Set<String> findWorkers(CatalogState earlier, ClusterInventory inventory, CatalogState state) {
-    Set<String> nodeIds = new TreeSet<>(inventory.findForeignNodes(state.history()));
-    nodeIds.addAll(new RestoredWorkers(earlier, inventory, state).findForeignWorkers());
-    return nodeIds;
-  }
-
-  /** Returns whether a worker knows of a lost commit that fewer than two had recorded. */
-  static boolean lacksSingleRecord(CatalogState state, ClusterInventory inventory) {
-    long version = state.history().findSingleRecordVersion();
-    return inventory.replies().values().stream()
-        .anyMatch(reply -> reply.history().findSingleRecordVersion() > version);
-  }
-
   /** The other catalog may have merged or rewritten the missing sections into its own loads. */
   private static void checkTablesAreStored(
-      CatalogState earlier,
-      CatalogState state,
-      ClusterInventory inventory,
-      List<String> lostTableNames) {
-    Set<Long> listedIds = earlier.getStoredLoads().keySet();
+      CatalogState state, Set<Long> missingLoadIds, List<String> lostTableNames) {
     List<String> names =
         state.tables().values().stream()
             .filter(
                 table ->
                     table
                         .streamStoredLoads()
-                        .anyMatch(
-                            load ->
-                                listedIds.contains(load.loadId()) && lacksSection(load, inventory)))
+                        .anyMatch(load -> missingLoadIds.contains(load.loadId())))
             .map(Table::name)
             .filter(name -> !lostTableNames.contains(name))
             .sorted()
@@ -134,10 +116,6 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
                   + " names as arguments to give up those rows")
               .formatted(names));
     }
-  }
-
-  static boolean lacksSection(StoredLoad load, ClusterInventory inventory) {
-    return !load.buckets().stream().allMatch(inventory.getHolders(load.loadId())::containsKey);
   }
 
   private CatalogState readState() {

@@ -10,6 +10,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.maintenance.Collector.Activity;
 import dev.trivet.coordinator.maintenance.Collector.GetActivity;
+import dev.trivet.coordinator.maintenance.RestoreDetector.WorkerVerdict;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
@@ -253,15 +254,16 @@ public final class Maintenance implements AutoCloseable {
     }
 
     /** Returns the workers on which this round deletes nothing. */
-    private List<String> findProtectedWorkers(RestoredWorkers restored) {
-      List<String> nodeIds = restored.findSuspectedWorkers();
+    private List<String> findProtectedWorkers(RestoreDetector detector, CatalogState state) {
+      List<String> nodeIds = detector.listWorkers(WorkerVerdict.SUSPECT);
       if (!suspectedIds.containsAll(nodeIds)) {
         LOG.warn(
-            "workers {} may have been restored from a backup; they keep their unused files while other workers or sections are missing",
-            nodeIds);
+            "workers {} may have been restored from a backup; they keep their unused files while other workers or sections are missing (cases {})",
+            nodeIds,
+            nodeIds.stream().map(detector.getWorkerCases()::get).distinct().toList());
       }
       suspectedIds = nodeIds;
-      return Stream.concat(nodeIds.stream(), restored.state().foreignNodeIds().stream()).toList();
+      return Stream.concat(nodeIds.stream(), state.foreignNodeIds().stream()).toList();
     }
 
     /**
@@ -285,9 +287,11 @@ public final class Maintenance implements AutoCloseable {
           return false;
         }
         distributeHistory(checked, inventory);
-        RestoredWorkers restored = new RestoredWorkers(snapshot.getState(), inventory, checked);
-        List<String> protectedIds = findProtectedWorkers(restored);
-        removalDistributor.distributeVersion(restored);
+        RestoreDetector detector = new RestoreDetector(snapshot.getState(), inventory, checked);
+        List<String> protectedIds = findProtectedWorkers(detector, checked);
+        removalDistributor.distributeVersion(
+            detector, snapshot.getState().removals(), checked.removals());
+        removalDistributor.distributeMissingLoads(detector, inventory, checked.removals());
         collector.abortLoads(activity);
         repairer.runRepairs(round, repairs);
         boolean isCollected =

@@ -2,10 +2,10 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.maintenance.RestoreDetector.WorkerVerdict;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.CommitRecorder;
@@ -28,8 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>A process is <em>verified</em> once its copy is known to be complete. It stays so while it
  * runs, and a quorum of verified processes confirms only complete catalogs. Without such a quorum
- * the workers decide. Each commit is recorded on as many workers as a section has replicas, so the
- * catalog is complete if fewer than that are newer than it or cannot be asked.
+ * {@link RestoreDetector} decides from the workers' inventories.
  */
 public final class RollbackGuard implements AutoCloseable {
   /** To a coordinator. */
@@ -108,7 +107,7 @@ public final class RollbackGuard implements AutoCloseable {
   }
 
   /**
-   * Leaves the evidence by which {@link ForeignFiles} recognizes workers that are restored to
+   * Leaves the evidence by which {@link RestoreDetector} recognizes workers that are restored to
    * before this start. It makes one attempt, once enough workers are up.
    */
   private void confirmStart() {
@@ -121,8 +120,8 @@ public final class RollbackGuard implements AutoCloseable {
       Set<String> nodeIds = new TreeSet<>(inventory.getNodeIds());
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
         nodeIds.removeAll(
-            new ForeignFiles(catalog, membership, transport)
-                .findWorkers(state, inventory, snapshot.getState()));
+            new RestoreDetector(state, inventory, snapshot.getState())
+                .listWorkers(WorkerVerdict.FOREIGN));
       }
       if (new CommitRecorder(transport, id -> nodeIds.contains(id) && membership.isUp(id))
           .recordOnAnyWorkers(state, new RecordHistory(state.history()))) {
@@ -148,42 +147,31 @@ public final class RollbackGuard implements AutoCloseable {
 
   private void checkWorkers() {
     List<WorkerStatus> workers = membership.getUpWorkers();
-    // Inventories can be large, so none is fetched while too many workers are missing.
-    checkUncomparedWorkers(
-        catalog.getLocalState(), workers.stream().map(WorkerStatus::getNodeId).toList(), List.of());
     CatalogState earlier = catalog.getLocalState();
+    // Inventories can be large, so none is fetched while too many workers are missing.
+    checkVerdict(
+        RestoreDetector.assumeAgreement(
+            earlier, workers.stream().map(WorkerStatus::getNodeId).toList()));
     ClusterInventory inventory = ClusterInventory.fetch(transport, membership, workers);
     // This snapshot follows the inventory, so it has every entry of this history that a worker has.
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-      Set<String> foreignIds =
-          new ForeignFiles(catalog, membership, transport)
-              .findWorkers(earlier, inventory, snapshot.getState());
-      if (foreignIds.size() >= snapshot.getPlacement().getReplicaCount()
-          || ForeignFiles.lacksSingleRecord(snapshot.getState(), inventory)) {
-        throw new TrivetException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            CatalogState.describeForeignNodes(foreignIds));
-      }
-      checkUncomparedWorkers(snapshot.getState(), inventory.replies().keySet(), foreignIds);
+      checkVerdict(new RestoreDetector(earlier, inventory, snapshot.getState()));
     }
   }
 
-  private static void checkUncomparedWorkers(
-      CatalogState state, Collection<String> comparedIds, Collection<String> foreignIds) {
-    Placement placement = Objects.requireNonNull(state.placement());
-    Set<String> nodeIds = new TreeSet<>(placement.getNodeIds());
-    comparedIds.forEach(nodeIds::remove);
-    placement.replacedNodeIds().forEach(nodeIds::remove);
-    nodeIds.addAll(foreignIds);
-    // The retired worker may have had the other record.
-    if (nodeIds.size() >= placement.getReplicaCount()
-        || (state.history().hasUncomparedRetirement()
-            && nodeIds.stream().anyMatch(placement::isMember))) {
-      throw new TrivetException(
-          SqlState.CANNOT_CONNECT_NOW,
-          ("coordinators have restarted, and workers %s may know of commits that the catalog lacks:"
-                  + " start or retire those that are down, and restore or release the foreign files of the others")
-              .formatted(nodeIds));
+  private static void checkVerdict(RestoreDetector detector) {
+    switch (detector.findCatalogCase().verdict) {
+      case BEHIND ->
+          throw new TrivetException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              CatalogState.describeForeignNodes(detector.listWorkers(WorkerVerdict.FOREIGN)));
+      case UNDECIDED ->
+          throw new TrivetException(
+              SqlState.CANNOT_CONNECT_NOW,
+              ("coordinators have restarted, and workers %s may know of commits that the catalog lacks:"
+                      + " start or retire those that are down, and restore or release the foreign files of the others")
+                  .formatted(detector.listUncomparedWorkers()));
+      case COMPLETE -> {}
     }
   }
 }
