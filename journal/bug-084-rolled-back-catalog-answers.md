@@ -43,7 +43,7 @@ catalog's HyperLogLog sketch of a column has seen every value, so a value that c
 
 **Test.** `CoordinatorRollbackTest`, `LegacyLoadComparisonTest`, and
 `ForeignDirectoryTest.workerOfAnotherClusterOfAnEarlierReleaseKeepsItsFiles` and
-`unusedFilesOfAnEarlierReleaseAreKeptAcrossRestarts`. `EarlierReleaseLabelTest` is an expected failure. So is
+`unusedFilesOfAnEarlierReleaseAreKeptAcrossRestarts`. [Views and labels](bug-084-legacy-views-and-labels.md) are documented limits. An expected failure is
 `LegacyLoadComparisonTest.refusesOtherValuesOfEqualSizeWithoutAReplica`. Both tests of `ForeignDirectoryTest` fail
 without the comparison. On real processes, with one of three directories from a 7026cb3 cluster whose table had another
 constant, 259d100 gave the sums 4,335 and 4,515 for 4,000. Now that worker is `foreign`, and the sum is right.

@@ -30,6 +30,18 @@ missing, they equal workers that were down, and the acknowledged drop takes effe
 `restoredWorkersAreNoticedAfterADropThatOnlyOneRecorded`, `restoredWorkersAreNoticedAfterADropThatOnlyTheLeaderRecorded`
 and `unrecordedRemovalDeletesNoRestoredFileWhileRowsAreMissing`, which fail without this part.
 
+**No rule can detect that last case.** Take two executions:
+
+1. The workers stop. A drop commits. The workers start.
+2. The workers stop and are backed up. The drop commits. The workers are restored, and start.
+
+Every disk and every message is the same in both. The first must free the table's space, so the second deletes the restored
+files too. Acknowledging DDL only after a third witness has stored it does not separate them. That decides what the client
+hears, after the commit, and the drop is in the catalog either way. Recording a drop on workers before its commit would
+separate them, but no table could then be dropped while the workers are down or their disks are full. Only the rows of
+a committed drop are deleted, and the backup still has them. So this is a limit in `docs/operations.md`, and
+`dropThatNoWorkerRecordedTakesEffectOnRestoredWorkers` tests it.
+
 **Test.** In `ForeignDirectoryTest`: `coordinatorThatRunsDuringARestoreDeletesNoRestoredFile`,
 `coordinatorThatRanDuringTheBackupDeletesNoRestoredFile` and `restoredSourcesOfARewriteOutlastACommitAndALateWorker`.
 `workersThatMissRemovalsInTurnAreNoSignOfARestore` guards against a false alarm. The tester's script passes.

@@ -1,10 +1,9 @@
-package dev.trivet.knownbugs;
+package dev.trivet.catalog;
 
-import dev.trivet.catalog.CatalogState;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.trivet.catalog.CatalogState.LabelCommit;
-import dev.trivet.catalog.LoadRecord;
-import dev.trivet.catalog.Precondition;
-import dev.trivet.catalog.RemovalState;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.storage.CatalogHistory;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class EarlierReleaseLabelTest {
   /** A snapshot of format 2 has no table ids for a label, and its loads have left the history. */
   @Test
-  void lateRetryMayLoadTheSecondTableOfALabel() {
+  void lateRetryIntoTheSecondTableOfALabelIsRefused() {
     LoadRecord first =
         new LoadRecord(
             3,
@@ -45,9 +44,8 @@ class EarlierReleaseLabelTest {
             RemovalState.NONE,
             Map.of());
 
-    ExpectedFailure.assertBugShows(
-        84,
-        "if this is a retry, the first attempt is stored",
-        () -> new Precondition.LabelOfTable("daily", 2, "items").checkState(state));
+    assertThatThrownBy(() -> new Precondition.LabelOfTable("daily", 2, "items").checkState(state))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.DUPLICATE_OBJECT)
+        .hasMessageContaining("if this is a retry, the first attempt is stored");
   }
 }
