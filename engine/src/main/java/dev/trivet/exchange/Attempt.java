@@ -5,6 +5,7 @@ import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
+import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +37,7 @@ final class Attempt {
   private final int[] taskWorkers;
   private final int localWorker;
   private final int[] localTasks;
+  private final Map<Integer, WorkMeter> channelMeters = new ConcurrentHashMap<>();
   private final Queue<Signal> signals = new ConcurrentLinkedQueue<>();
   private final List<BufferBudget.Lease> leases = new ArrayList<>();
   private final Signal completionSignal = createSignal();
@@ -180,9 +183,17 @@ final class Attempt {
     return linkQueueLength.get() == 0;
   }
 
+  /** Charges the payloads that this worker sends on {@code channelId} to {@code meter}. */
+  void setChannelMeter(int channelId, WorkMeter meter) {
+    channelMeters.put(channelId, meter);
+  }
+
   void sendMessage(int worker, Header header, byte[] payload) {
     if (failure.get() != null) {
       return;
+    }
+    if (payload.length > 0 && worker != localWorker) {
+      channelMeters.getOrDefault(header.channelId(), WorkMeter.NONE).addSentBytes(payload.length);
     }
     linkQueueLength.incrementAndGet();
     oversizedBlocks.retainBlock(payload);

@@ -1,6 +1,7 @@
 package dev.trivet.exchange;
 
 import dev.trivet.columnar.Field;
+import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Routing;
 import java.util.List;
 
@@ -10,10 +11,16 @@ import java.util.List;
  * @param keyIndexes the positions in {@code fields} of the keys of a {@link Routing.Hash}
  * @param sharerCount the exchanges that start together with this one, itself included; 0 if
  *     unknown. Each takes its share of the buffers in one step, and no more.
+ * @param meter is charged for the bytes that this worker sends or relays
  */
 public record ExchangeSpec(
-    int id, List<Field> fields, Routing routing, int[] keyIndexes, int sharerCount) {
+    int id,
+    List<Field> fields,
+    Routing routing,
+    int[] keyIndexes,
+    int sharerCount,
+    WorkMeter meter) {
   public ExchangeSpec(int id, List<Field> fields, Routing routing, int[] keyIndexes) {
-    this(id, fields, routing, keyIndexes, 0);
+    this(id, fields, routing, keyIndexes, 0, WorkMeter.NONE);
   }
 }

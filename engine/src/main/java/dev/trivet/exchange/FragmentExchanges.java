@@ -34,6 +34,10 @@ public final class FragmentExchanges implements AutoCloseable {
           spec.routing() instanceof Routing.Broadcast broadcast
               ? new BroadcastExchange(attempt, messenger, spec, broadcast.estimatedBytes())
               : new PartitionedExchange(attempt, messenger, spec));
+      getExchange(spec.id())
+          .getChannels()
+          .keySet()
+          .forEach(channelId -> attempt.setChannelMeter(channelId, spec.meter()));
     }
     exchanges.values().forEach(exchange -> channels.putAll(exchange.getChannels()));
   }

@@ -124,11 +124,7 @@ public final class LocalExchange {
     @Override
     public void emitBlock(int target, byte[] block, boolean isLast) {
       int permitCount = Math.clamp(block.length / blockBytes, 1, maxQueuedBlockCount);
-      try {
-        freeBlockCounts[target].acquire(permitCount);
-      } catch (InterruptedException e) {
-        throw Futures.restoreInterrupt(e);
-      }
+      Futures.acquirePermits(freeBlockCounts[target], permitCount);
       sentCounts[target]++;
       oversizedBlocks.retainBlock(block);
       inboxes[target].add(

@@ -1,6 +1,7 @@
 package dev.trivet.exchange;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.WorkMeter;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
@@ -24,7 +25,7 @@ final class Signal {
     }
     Thread thread = Thread.currentThread();
     waiters.add(thread);
-    try {
+    try (WorkMeter.Activation _ = WorkMeter.suspendCurrent()) {
       while (!condition.getAsBoolean()) {
         failureCheck.run();
         Futures.checkInterrupted();

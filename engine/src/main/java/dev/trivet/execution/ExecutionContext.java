@@ -8,7 +8,6 @@ import dev.trivet.io.Sizing;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The resources of one fragment attempt on one node. Closing releases whatever is still open. */
 public final class ExecutionContext implements OperatorContext, AutoCloseable {
@@ -17,7 +16,7 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   private final IoAccount account;
   private final int batchRowCount;
   private final Set<BlockStore> openStores = ConcurrentHashMap.newKeySet();
-  private final AtomicLong spilledBytes = new AtomicLong();
+
   private final CpuScheduler.Group threads;
 
   /** Creates a context that owns {@code grant}. */
@@ -63,17 +62,13 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   public SpillFile createSpillFile(List<DataType> types) {
     BlockStore store = new BlockStore(space, createReservation(), 0);
     openStores.add(store);
-    return new StoredSpillFile(types, store, account, spilledBytes, () -> openStores.remove(store));
+    return new StoredSpillFile(types, store, account, () -> openStores.remove(store));
   }
 
   @Override
   public void checkpoint() {
     Futures.checkInterrupted();
     threads.checkpoint();
-  }
-
-  public long getSpilledBytes() {
-    return spilledBytes.get();
   }
 
   /** Call only after every thread that used this context has ended. */

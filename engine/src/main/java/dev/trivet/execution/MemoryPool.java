@@ -4,6 +4,7 @@ import dev.trivet.columnar.HeapGuard;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
+import dev.trivet.io.WorkMeter;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -77,6 +78,7 @@ public final class MemoryPool {
     reclaimer = newReclaimer;
   }
 
+  /** Returns an empty reservation, which is charged to the caller's {@link WorkMeter}. */
   public MemoryReservation createReservation() {
     return new Reservation();
   }
@@ -162,6 +164,7 @@ public final class MemoryPool {
   }
 
   private final class Reservation implements MemoryReservation {
+    private final WorkMeter meter = WorkMeter.getCurrent();
     private volatile long bytes;
 
     @Override
@@ -244,6 +247,7 @@ public final class MemoryPool {
           addBytes(deltaBytes);
           root.grantedBytes += deltaBytes;
         }
+        meter.addMemoryBytes(deltaBytes);
         bytes = newBytes;
         return 0;
       }

@@ -6,9 +6,9 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.WorkMeter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +17,7 @@ final class StoredSpillFile implements SpillFile {
   private final List<DataType> types;
   private final BlockStore store;
   private final IoAccount account;
-  private final AtomicLong spilledBytes;
+  private final WorkMeter meter = WorkMeter.getCurrent();
   private final Runnable onClose;
   private final BatchSink ownWriter;
 
@@ -26,17 +26,12 @@ final class StoredSpillFile implements SpillFile {
 
   private long rowCount;
 
-  /** Creates a file that owns {@code store}, and adds its final size to {@code spilledBytes}. */
-  StoredSpillFile(
-      List<DataType> types,
-      BlockStore store,
-      IoAccount account,
-      AtomicLong spilledBytes,
-      Runnable onClose) {
+  /** Creates a file that owns {@code store}, and charges the caller's {@link WorkMeter}. */
+  StoredSpillFile(List<DataType> types, BlockStore store, IoAccount account, Runnable onClose) {
+
     this.types = types;
     this.store = store;
     this.account = account;
-    this.spilledBytes = spilledBytes;
     this.onClose = onClose;
     ownWriter = openWriter();
   }
@@ -55,7 +50,6 @@ final class StoredSpillFile implements SpillFile {
   public void finish() {
     ownWriter.finish();
     var _ = store.flushAsync();
-    spilledBytes.addAndGet(getBytes());
   }
 
   @Override
@@ -83,6 +77,7 @@ final class StoredSpillFile implements SpillFile {
   private synchronized void appendBlock(byte[] block, int blockRowCount) {
     firstRows.append(rowCount);
     rowCount += blockRowCount;
+    meter.addSpilledBytes(block.length);
     store.append(block, account);
   }
 

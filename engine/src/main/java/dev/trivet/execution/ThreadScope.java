@@ -3,6 +3,7 @@ package dev.trivet.execution;
 import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.io.WorkMeter;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,12 +37,13 @@ public final class ThreadScope {
     }
   }
 
-  /** Starts a task from a thread of this group. */
+  /** Starts a task from a thread of this group, with that thread's {@link WorkMeter}. */
   public synchronized void fork(Runnable task) {
     if (failure != null) {
       throw failure;
     }
-    Thread thread = Thread.ofVirtual().unstarted(() -> runTask(task));
+    WorkMeter meter = WorkMeter.getCurrent();
+    Thread thread = Thread.ofVirtual().unstarted(() -> runTask(() -> meter.runTask(task)));
     threads.add(thread);
     thread.start();
   }

@@ -128,7 +128,11 @@ public final class DiskFile implements AutoCloseable {
    */
   public CompletableFuture<Void> readAsync(
       List<FileSpan> spans, byte[] destination, IoAccount account) {
-    spans.forEach(span -> checkRange(span.position(), span.length()));
+    WorkMeter meter = WorkMeter.getCurrent();
+    for (FileSpan span : spans) {
+      checkRange(span.position(), span.length());
+      meter.addReadBytes(span.length());
+    }
     DiskRequest request = createRequest(false, spans, destination, account);
     var _ =
         appends.whenComplete(

@@ -25,7 +25,7 @@ public final class Futures {
 
   /** Waits for a result. Interruption throws QUERY_CANCELED and leaves the interrupt flag set. */
   public static <T> T await(Future<T> future) {
-    try {
+    try (WorkMeter.Activation _ = WorkMeter.suspendCurrent()) {
       return future.get();
     } catch (InterruptedException e) {
       throw restoreInterrupt(e);
@@ -91,14 +91,15 @@ public final class Futures {
     return result;
   }
 
-  /** Runs {@code task} on a new virtual thread. */
+  /** Runs {@code task} on a new virtual thread, with the caller's {@link WorkMeter}. */
   public static <T> CompletableFuture<T> supplyAsync(Supplier<T> task) {
-    return CompletableFuture.supplyAsync(task, Thread::startVirtualThread);
+    WorkMeter meter = WorkMeter.getCurrent();
+    return CompletableFuture.supplyAsync(() -> meter.callTask(task), Thread::startVirtualThread);
   }
 
   /** Waits for permits. Interruption throws QUERY_CANCELED and leaves the interrupt flag set. */
   public static void acquirePermits(Semaphore semaphore, int permitCount) {
-    try {
+    try (WorkMeter.Activation _ = WorkMeter.suspendCurrent()) {
       semaphore.acquire(permitCount);
     } catch (InterruptedException e) {
       throw restoreInterrupt(e);

@@ -71,6 +71,8 @@ final class RpcClient {
       BiFunction<R, byte[], T> combiner) {
     Frame frame = createFrame(request, request.body, payload, account);
     Peer peer = network.getOrDialPeer(nodeId);
+    WorkMeter meter = WorkMeter.getCurrent();
+    meter.addSentBytes(payload.length);
     // Completes before any reply only if the call is canceled or times out.
     CompletableFuture<Void> end = new CompletableFuture<>();
     CompletableFuture<T> result =
@@ -85,7 +87,11 @@ final class RpcClient {
                             end)
                         : CompletableFuture.completedFuture(reply))
             .thenCompose(reply -> chargeReply(peer, reply, account))
-            .thenApply(reply -> combiner.apply(request.decodeResponse(reply), reply.payload()));
+            .thenApply(
+                reply -> {
+                  meter.addReadBytes(reply.payload().length);
+                  return combiner.apply(request.decodeResponse(reply), reply.payload());
+                });
     var _ = result.whenComplete((_, _) -> end.complete(null));
     return result;
   }

@@ -77,10 +77,12 @@ public final class TimeSlice {
   private void yieldIfExpired() {
     Futures.checkInterrupted();
     if (thread.isVirtual() && System.nanoTime() - startNanos > SLICE_NANOS) {
-      if (group != null) {
-        group.deferWhileOutranked();
+      try (WorkMeter.Activation _ = WorkMeter.suspendCurrent()) {
+        if (group != null) {
+          group.deferWhileOutranked();
+        }
+        releaseCarrier();
       }
-      releaseCarrier();
       startNanos = System.nanoTime();
     }
   }

@@ -9,9 +9,9 @@ import dev.trivet.io.Priority;
 import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
-import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.TaskLayout;
+import dev.trivet.plan.WorkerReport;
 import dev.trivet.storage.LoadTarget;
 import dev.trivet.storage.TableVersion;
 import dev.trivet.storage.WriteSummary;
@@ -96,7 +96,7 @@ public final class QueryMessages {
    *     ReadBlock}
    */
   public record Completed(
-      FragmentStatistics statistics,
+      WorkerReport report,
       Map<Integer, Integer> blockCounts,
       Map<Integer, byte[]> firstBlocks,
       int reusedTableCount)
@@ -135,6 +135,9 @@ public final class QueryMessages {
       double diskBusySeconds,
       double diskBytesPerSecond,
       long[] bestScores) {}
+
+  /** Asks for the measurements of an attempt that has started and is not aborted. */
+  public record GetReport(long queryId, long attemptId) implements Request<WorkerReport> {}
 
   /** Gives a worker the {@link TopThreshold} that the scores of all workers justify. */
   public record RaiseThreshold(long queryId, long attemptId, long score) implements Request<Void> {}

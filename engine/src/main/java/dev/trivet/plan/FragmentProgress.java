@@ -40,6 +40,13 @@ public record FragmentProgress(
         : plannedFraction * readRowCounts[scanIndex] / selectedRowCounts[scanIndex];
   }
 
+  /** Returns the part of the examined rows that a scan cannot skip, or 1 before it has any. */
+  public double getSelectedFraction(int scanIndex) {
+    return plannedRowCounts[scanIndex] == 0
+        ? 1
+        : (double) selectedRowCounts[scanIndex] / plannedRowCounts[scanIndex];
+  }
+
   /** Returns the part of all values of the fragment's {@code scans} that they have read. */
   public double getScannedFraction(List<Scan> scans, ToLongFunction<Scan> tableRowCounts) {
     double readValueCount = 0;
@@ -47,12 +54,8 @@ public record FragmentProgress(
     for (int index = 0; index < scans.size(); index++) {
       Scan scan = scans.get(index);
       double tableRowCount = (double) tableRowCounts.applyAsLong(scan);
-      double selectedFraction =
-          plannedRowCounts[index] == 0
-              ? 1
-              : (double) selectedRowCounts[index] / plannedRowCounts[index];
       readValueCount += (double) readRowCounts[index] * scan.columns().size();
-      totalValueCount += tableRowCount * selectedFraction * scan.columns().size();
+      totalValueCount += tableRowCount * getSelectedFraction(index) * scan.columns().size();
     }
     return readValueCount / totalValueCount;
   }

@@ -1,15 +1,13 @@
 package dev.trivet.plan;
 
-import java.util.Map;
-
 /**
  * What one worker measured while it ran one fragment.
  *
  * @param diskBytes bytes read plus bytes written
  * @param diskBusySeconds the busy time of the worker's busiest disk
  * @param networkBusySeconds the busy time of the link's busier direction; 0 without a throttle
- * @param rowCounts the output rows of each join and exchange, by identifier
- * @param finishSeconds when each join and exchange last finished, from the fragment's start
+ * @param cpuSeconds of the whole process, with collection, compilation, sockets and other queries
+ * @param operatorCpuSeconds of the fragment's operators alone
  */
 public record FragmentStatistics(
     long diskBytes,
@@ -19,8 +17,8 @@ public record FragmentStatistics(
     long networkReceivedBytes,
     double networkBusySeconds,
     double cpuSeconds,
+    double operatorCpuSeconds,
+    int laneCount,
     long peakMemoryBytes,
     double elapsedSeconds,
-    long outputRowCount,
-    Map<Integer, Long> rowCounts,
-    Map<Integer, Double> finishSeconds) {}
+    long outputRowCount) {}

@@ -7,6 +7,8 @@ import java.util.Map;
  * What a coordinator measured while it ran a {@link QueryPlan}, for EXPLAIN ANALYZE.
  *
  * @param replanCount how often the plan was replaced because an assumption was wrong
+ * @param discardedCpuSeconds the operators' CPU time in the attempts that {@code fragments} omits
+ * @param fragments the latest attempt of each fragment that has started
  */
 public record QueryStatistics(
     double planningSeconds,
@@ -14,20 +16,25 @@ public record QueryStatistics(
     double elapsedSeconds,
     long resultRowCount,
     int replanCount,
+    double discardedCpuSeconds,
     List<FragmentRun> fragments) {
   /**
-   * The committed attempt of one fragment.
+   * One attempt of one fragment.
    *
+   * @param isCommitted false while it runs, and after it has failed or been canceled
    * @param startSeconds the attempt's start, from the query's start
    * @param workers each worker's measurements, by node identifier
+   * @param operators see {@link OperatorStatistics#combineReports}
    */
   public record FragmentRun(
       int fragmentId,
       int attemptCount,
+      boolean isCommitted,
       double startSeconds,
       double elapsedSeconds,
       RangeStatistics ranges,
-      Map<String, FragmentStatistics> workers) {}
+      Map<String, FragmentStatistics> workers,
+      List<OperatorStatistics> operators) {}
 
   /**
    * An attempt's {@link ProbeRanges}.

@@ -2,7 +2,6 @@ package dev.trivet.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
@@ -30,20 +29,17 @@ import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.StoredOutputs;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentSize;
-import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.ScanFilter;
 import dev.trivet.storage.ScanRequest;
 import dev.trivet.storage.TableVersion;
-import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +48,6 @@ import org.jspecify.annotations.Nullable;
 final class FragmentAttempt implements FragmentInputs {
   private static final int READ_AHEAD_BLOCK_COUNT = 8;
   private static final int MAX_INLINE_BLOCK_BYTES = 8 << 10;
-  private static final OperatingSystemMXBean OPERATING_SYSTEM =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   final FragmentService worker;
   final WorkerQuery query;
@@ -63,11 +57,8 @@ final class FragmentAttempt implements FragmentInputs {
 
   private final FragmentAnalysis analysis;
   private final int batchRowCount;
-  private final long startNanos;
-  private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
   private final Map<Integer, Integer> blockCounts = new ConcurrentHashMap<>();
   private final Map<Integer, byte[]> firstBlocks = new ConcurrentHashMap<>();
-  private final AtomicLong outputRowCount = new AtomicLong();
   private final AttemptMonitoring monitoring;
   private final MemoryPool grant;
   private final FragmentExchanges exchanges;
@@ -80,16 +71,13 @@ final class FragmentAttempt implements FragmentInputs {
     batchRowCount =
         FragmentSize.limitBatchRowCount(request.fragment(), request.options().batchRowCount());
     laneCount = worker.sizing.laneCount();
-    startNanos = worker.clock.getNanoTime();
     CheckpointSpec spec = request.checkpoints();
     analysis = new FragmentAnalysis(request.fragment(), spec == null ? null : spec.ranges());
     account = query.createAccount(request.attemptId(), request.priority());
     var retainedTables = query.retainedTables.takeTables(request.attemptId());
     checkpoints = spec == null ? null : new AttemptCheckpoints(this, spec, retainedTables);
-    monitoring =
-        new AttemptMonitoring(
-            analysis.getCounters(), analysis.getThreshold(), account, worker.disks);
     grant = worker.memoryPool.createGrant(request.options().getGrantBytes());
+    monitoring = new AttemptMonitoring(worker, analysis, account, grant);
     exchanges =
         worker.exchanges.open(
             request.attemptId(),
@@ -123,23 +111,8 @@ final class FragmentAttempt implements FragmentInputs {
               this,
               threads);
       executor.run(task -> new TaskOutput(task).openSinks(), exchanges::finish);
-      FragmentStatistics statistics =
-          new FragmentStatistics(
-              account.getDiskBytes(),
-              account.getDiskBusySeconds(),
-              context.getSpilledBytes(),
-              account.getSentBytes(),
-              account.getReceivedBytes(),
-              account.getLinkBusySeconds(),
-              // The whole process: collection, compilation and sockets are costs of the query too.
-              (OPERATING_SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e9,
-              grant.takePeakBytes(),
-              worker.clock.getSecondsSince(startNanos),
-              outputRowCount.get(),
-              executor.getRowCounts(),
-              executor.getFinishSeconds());
       return new Completed(
-          statistics,
+          monitoring.getReport(),
           blockCounts,
           firstBlocks,
           checkpoints == null ? 0 : checkpoints.getReusedTableCount());
@@ -174,7 +147,7 @@ final class FragmentAttempt implements FragmentInputs {
             account),
         laneCount,
         filters,
-        analysis.getCounters().getScanCounters(scan),
+        analysis.getProfiler().getScanCounters(scan),
         monitoring.diskLag);
   }
 
@@ -237,7 +210,6 @@ final class FragmentAttempt implements FragmentInputs {
             store.flush();
             Futures.await(mirrorCall);
             blockCounts.put(task, store.getBlockCount());
-            encoders.forEach(encoder -> outputRowCount.addAndGet(encoder.getRowCount()));
           });
     }
 

@@ -24,6 +24,7 @@ import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.GetProgress;
+import dev.trivet.node.QueryMessages.GetReport;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.MirrorBlock;
 import dev.trivet.node.QueryMessages.MirrorResultChunk;
@@ -100,6 +101,9 @@ public final class FragmentService implements AutoCloseable {
                 .get(request.queryId())
                 .getMonitoring(request.attemptId())
                 .pollProgress(request.scoreCount()));
+    transport.registerOnEventLoop(
+        GetReport.class,
+        request -> queries.get(request.queryId()).getMonitoring(request.attemptId()).getReport());
     transport.registerAction(
         RaiseThreshold.class,
         request ->

@@ -9,6 +9,7 @@ import java.util.Map;
  *
  * @param segments in an order in which each follows the segments that it reads
  * @param rowCounts the output rows of each join and exchange, by identifier
+ * @param operatorRowCounts for each fragment, the output rows of each plan node, parents first
  * @param nominalCpuSeconds the CPU time of all workers, before any correction for their speed
  * @param spills whether a hash table, an aggregate or a sort is planned to exceed memory
  */
@@ -16,6 +17,7 @@ public record Prediction(
     double seconds,
     List<Segment> segments,
     Map<Integer, Double> rowCounts,
+    List<List<Double>> operatorRowCounts,
     double nominalCpuSeconds,
     boolean spills) {
   /** What becomes of a segment's output. */

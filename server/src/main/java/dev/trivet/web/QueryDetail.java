@@ -13,6 +13,7 @@ import dev.trivet.session.QueryStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,9 @@ record QueryDetail(
     List<ResourceUsage> usages) {
   static QueryDetail of(QueryRecord query, Membership membership) {
     QueryProgress progress = query.getProgress();
-    QueryStatistics statistics = progress.getStatistics().orElse(null);
-    OptimizedPlan plan = progress.getPlan().orElse(null);
+    Optional<QueryProgress.Profile> profile = progress.getProfile();
+    QueryStatistics statistics = profile.map(QueryProgress.Profile::statistics).orElse(null);
+    OptimizedPlan plan = profile.map(QueryProgress.Profile::plan).orElse(null);
     return new QueryDetail(
         query.getStatus(QueryRecord.MAX_TEXT_LENGTH),
         plan == null ? null : explainPlan(plan, statistics),

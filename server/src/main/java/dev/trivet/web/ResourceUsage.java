@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** How long a query's finished fragments kept one resource of the workers busy. */
+/** How long a query's fragments kept one resource of the workers busy. */
 record ResourceUsage(
     Resource resource, String busiestNodeId, double busiestSeconds, double medianSeconds) {
   enum Resource {
@@ -28,7 +28,7 @@ record ResourceUsage(
                 fragment.networkBusySeconds(),
                 Math.max(fragment.networkSentBytes(), fragment.networkReceivedBytes())
                     / rates.linkBytesPerSecond());
-        case CPU -> fragment.cpuSeconds() / rates.coreCount();
+        case CPU -> fragment.operatorCpuSeconds() / rates.coreCount();
       };
     }
   }
@@ -47,8 +47,11 @@ record ResourceUsage(
       for (QueryStatistics.FragmentRun run : statistics.fragments()) {
         FragmentStatistics fragment = run.workers().get(worker.getNodeId());
         if (fragment != null) {
+          // The rates are the present ones, which can be lower than those during the fragment.
           secondsByNode.merge(
-              worker.getNodeId(), resource.getBusySeconds(fragment, worker.rates()), Double::sum);
+              worker.getNodeId(),
+              Math.min(run.elapsedSeconds(), resource.getBusySeconds(fragment, worker.rates())),
+              Double::sum);
         }
       }
     }

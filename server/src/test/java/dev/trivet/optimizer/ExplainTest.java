@@ -3,9 +3,14 @@ package dev.trivet.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.optimizer.explain.Explain;
+import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.OperatorMetric;
+import dev.trivet.plan.OperatorStatistics;
 import dev.trivet.plan.QueryStatistics;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
+import dev.trivet.plan.WorkerReport;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -33,20 +38,10 @@ class ExplainTest {
   @Test
   void sumsEachWorkersMeasurementsOverFragments() {
     FragmentStatistics worker =
-        new FragmentStatistics(
-            100, 0.5, 0, 20, 30, 0, 0.25, 4000, 1, 7, Map.of(1, 1234L), Map.of(1, 0.75));
+        new FragmentStatistics(100, 0.5, 0, 20, 30, 0, 0.25, 0.2, 1, 4000, 1, 7);
     QueryStatistics statistics =
         new QueryStatistics(
-            0.02,
-            0,
-            3,
-            7,
-            0,
-            List.of(
-                new FragmentRun(
-                    0, 2, 0, 1, QueryStatistics.RangeStatistics.NONE, Map.of("a", worker)),
-                new FragmentRun(
-                    1, 1, 1.5, 1, QueryStatistics.RangeStatistics.NONE, Map.of("a", worker))));
+            0.02, 0, 3, 7, 0, 0, List.of(createRun(0, 2, 0, worker), createRun(1, 1, 1.5, worker)));
     JsonNode json = JsonMapper.shared().readTree(Explain.toJson(PLAN, statistics));
     JsonNode node = json.get("nodes").get(0);
     assertThat(node.get("disk_bytes").asLong()).isEqualTo(200);
@@ -61,5 +56,30 @@ class ExplainTest {
     assertThat(json.get("segments").get(0).get("attempt_count").asInt()).isEqualTo(2);
     assertThat(Explain.toText(PLAN, statistics))
         .anyMatch(line -> line.contains("actual 2.5k at 0.75 s"));
+  }
+
+  /** Each operator emits 1,234 rows on each of two workers. */
+  private static FragmentRun createRun(
+      int fragmentId, int attemptCount, double startSeconds, FragmentStatistics worker) {
+    long[] metrics = new long[OperatorMetric.values().length];
+    metrics[OperatorMetric.ROW_COUNT.ordinal()] = 1234;
+    metrics[OperatorMetric.FINISH_NANOS.ordinal()] = 750_000_000;
+    long[] none = {};
+    int operatorCount =
+        PLAN.prediction().operatorRowCounts().stream().mapToInt(List::size).max().orElseThrow() + 1;
+    WorkerReport report =
+        new WorkerReport(
+            worker,
+            new FragmentProgress(none, none, none, none, none),
+            Collections.nCopies(operatorCount, metrics));
+    return new FragmentRun(
+        fragmentId,
+        attemptCount,
+        true,
+        startSeconds,
+        1,
+        QueryStatistics.RangeStatistics.NONE,
+        Map.of("a", worker, "b", worker),
+        OperatorStatistics.combineReports(Map.of("a", report, "b", report)));
   }
 }

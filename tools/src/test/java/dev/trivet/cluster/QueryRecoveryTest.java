@@ -18,6 +18,7 @@ import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.plan.QueryStatistics.FragmentRun;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.worker.Worker;
 import java.io.IOException;
@@ -513,7 +514,9 @@ class QueryRecoveryTest extends ClusterFixture {
   private boolean isSecondQueryPastABoundary() {
     return cluster.getCoordinator("coordinator-0").getSessions().getQueryLog().getRecords().stream()
         .skip(1)
-        .anyMatch(query -> query.getProgress().getStatistics().isPresent());
+        .flatMap(query -> query.getProgress().getStatistics().stream())
+        .flatMap(statistics -> statistics.fragments().stream())
+        .anyMatch(FragmentRun::isCommitted);
   }
 
   private List<Path> listTemporaryFiles(String nodeId) {

@@ -40,7 +40,7 @@ public final class FragmentAnalysis {
   private final PlanNode root;
   private final @Nullable ProbeRanges ranges;
   private final @Nullable PlanNode rangeNode;
-  private final ProgressCounters counters;
+  private final FragmentProfiler profiler;
   private final @Nullable TopThreshold threshold;
   private final Domains domains = new Domains();
   private final List<ExchangeSpec> exchanges = new ArrayList<>();
@@ -52,7 +52,7 @@ public final class FragmentAnalysis {
     this.ranges = ranges;
     rangeNode = ranges == null ? null : ranges.findNode(root);
     threshold = fragment.findTopBounds().map(TopThreshold::new).orElse(null);
-    counters = new ProgressCounters(root);
+    profiler = new FragmentProfiler(root);
     visit(root, Level.TASK);
   }
 
@@ -61,8 +61,8 @@ public final class FragmentAnalysis {
     return exchanges;
   }
 
-  public ProgressCounters getCounters() {
-    return counters;
+  public FragmentProfiler getProfiler() {
+    return profiler;
   }
 
   public @Nullable TopThreshold getThreshold() {
@@ -157,7 +157,12 @@ public final class FragmentAnalysis {
           int id = getExchangeId(exchange, index);
           exchanges.add(
               new ExchangeSpec(
-                  id, getFields(exchange), exchange.routing(), keyIndexes, sharerCount));
+                  id,
+                  getFields(exchange),
+                  exchange.routing(),
+                  keyIndexes,
+                  sharerCount,
+                  profiler.getOperator(exchange).meter));
         }
         childLevel = level == Level.RANGE ? level : Level.TASK;
       }
@@ -188,7 +193,14 @@ public final class FragmentAnalysis {
         }
         List<Field> fields = FilterKeySender.FIELDS;
         Routing routing = new Routing.Broadcast(ESTIMATED_FILTER_BYTES);
-        exchanges.add(new ExchangeSpec(getExchangeId(filter), fields, routing, new int[0]));
+        exchanges.add(
+            new ExchangeSpec(
+                getExchangeId(filter),
+                fields,
+                routing,
+                new int[0],
+                0,
+                profiler.getOperator(join).meter));
       }
     }
   }

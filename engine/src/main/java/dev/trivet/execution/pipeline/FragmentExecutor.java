@@ -11,6 +11,7 @@ import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.Constants;
 import dev.trivet.io.Futures;
+import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
@@ -29,7 +30,6 @@ import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.ScanFilter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,9 +52,6 @@ public final class FragmentExecutor {
   private final int[] localTasks;
   private final ThreadScope threads;
   private final Set<BatchReader> unstartedReaders = ConcurrentHashMap.newKeySet();
-  private final long startNanos = System.nanoTime();
-  private final Map<Integer, Long> rowCounts = new ConcurrentHashMap<>();
-  private final Map<Integer, Double> finishSeconds = new ConcurrentHashMap<>();
 
   /** Creates an executor of the tasks of {@code nodeId}. Failing {@code threads} cancels it. */
   public FragmentExecutor(
@@ -89,7 +86,9 @@ public final class FragmentExecutor {
           () -> {
             for (int task : localTasks) {
               Scope scope = nodeScope.enterTask(task, layout.findScanBuckets(task));
-              fork(() -> prepare(analysis.getRoot(), scope).run(taskOutputs.apply(task)));
+              fork(
+                  analysis.getProfiler().output.meter,
+                  () -> prepare(analysis.getRoot(), scope).run(taskOutputs.apply(task)));
             }
           });
     } finally {
@@ -98,14 +97,8 @@ public final class FragmentExecutor {
     threads.run(lastStep);
   }
 
-  /** Returns the output rows of each join and exchange, by identifier. */
-  public Map<Integer, Long> getRowCounts() {
-    return rowCounts;
-  }
-
-  /** Returns when each join and exchange last finished, from this executor's creation. */
-  public Map<Integer, Double> getFinishSeconds() {
-    return finishSeconds;
+  OperatorProfiler getProfiler(PlanNode node) {
+    return analysis.getProfiler().getOperator(node);
   }
 
   int getTaskCount() {
@@ -143,6 +136,12 @@ public final class FragmentExecutor {
     completions.forEach(Futures::await);
   }
 
+  /** Starts a thread that is charged to {@code meter}. */
+  void fork(WorkMeter meter, Runnable task) {
+    fork(() -> meter.runTask(task));
+  }
+
+  /** Starts a thread that is charged to the calling thread's operator. */
   void fork(Runnable task) {
     threads.fork(
         () -> {
@@ -153,15 +152,26 @@ public final class FragmentExecutor {
 
   Pipeline prepare(PlanNode node, Scope scope) {
     ProbeRanges ranges = scope.level == Scope.Level.TASK ? analysis.findRanges(node) : null;
-    Pipeline pipeline =
-        ranges == null ? createPipeline(node, scope) : new RangeLoop(this, ranges, scope);
     if (ranges != null && analysis.repeatsRangeOperator()) {
-      return pipeline; // Each range counts and filters the rows of the node.
+      // Each range counts and filters the rows of the node.
+      return new RangeLoop(this, ranges, scope);
     }
+    return getProfiler(node)
+        .profilePipeline(
+            scope.getRangeCount(),
+            () ->
+                filterOutput(
+                    node,
+                    ranges == null
+                        ? createPipeline(node, scope)
+                        : new RangeLoop(this, ranges, scope)));
+  }
+
+  private Pipeline filterOutput(PlanNode node, Pipeline pipeline) {
     return sinks ->
         pipeline.run(
             LaneSinks.wrapEach(
-                analysis.getCounters().countRows(node, scope.getRangeCount(), sinks),
+                sinks,
                 sink -> applyThreshold(node, new BatchSplitter(context.getBatchRowCount(), sink))));
   }
 
@@ -218,40 +228,14 @@ public final class FragmentExecutor {
                 }));
   }
 
-  /** Returns sinks that record the statistics of join or exchange {@code id}. */
-  List<BatchSink> countRows(int id, List<BatchSink> sinks) {
-    return LaneSinks.wrapEach(sinks, sink -> countLaneRows(id, sink));
-  }
-
-  private BatchSink countLaneRows(int id, BatchSink sink) {
-    return new ForwardingSink(sink) {
-      private long rowCount;
-
-      @Override
-      public void accept(Batch batch) {
-        rowCount += batch.rowCount();
-        downstream.accept(batch);
-      }
-
-      @Override
-      public void finish() {
-        rowCounts.merge(id, rowCount, Long::sum);
-        finishSeconds.put(id, (System.nanoTime() - startNanos) / 1e9);
-        downstream.finish();
-      }
-    };
-  }
-
   private Pipeline prepareExchange(Exchange exchange, Scope scope) {
     Pipeline input = prepare(exchange.input(), scope);
     int id = FragmentAnalysis.getExchangeId(exchange, scope.rangeIndex);
     return sinks -> {
-      fork(() -> input.run(inputs.openSenders(id, scope.task)));
+      fork(getProfiler(exchange).sinkMeter, () -> input.run(inputs.openSenders(id, scope.task)));
       drainReaders(
           inputs.openReceivers(id, scope.task),
-          scope
-              .getRanges()
-              .orderStage(exchange, scope.rangeIndex, countRows(exchange.id(), sinks)));
+          scope.getRanges().orderStage(exchange, scope.rangeIndex, sinks));
     };
   }
 

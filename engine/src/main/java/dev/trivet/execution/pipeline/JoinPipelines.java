@@ -37,13 +37,11 @@ final class JoinPipelines {
     RangeSequence ranges = scope.getRanges();
     ranges.addBuild(build);
     Pipeline left = executor.prepare(join.left(), scope);
-    return sinks -> {
-      List<BatchSink> counted = executor.countRows(join.id(), sinks);
-      left.run(
-          isPerBucket
-              ? openBucketProbers(join, build, counted)
-              : openProbers(join, Futures.await(build), ranges, counted));
-    };
+    return sinks ->
+        left.run(
+            isPerBucket
+                ? openBucketProbers(join, build, sinks)
+                : openProbers(join, Futures.await(build), ranges, sinks));
   }
 
   /** Does not wait, so that a bucket's scan reads ahead while the bucket's tables are built. */
@@ -88,6 +86,7 @@ final class JoinPipelines {
       Pipeline right = executor.prepare(join.right(), owner);
       BuildSide reused = tryReuseTable(join, scope, build);
       executor.fork(
+          executor.getProfiler(join).sinkMeter,
           () ->
               right.run(
                   reused == null
@@ -140,17 +139,24 @@ final class JoinPipelines {
     }
     Scope taskScope = scope.find(Level.TASK);
     Pipeline input = executor.prepare(broadcast.input(), taskScope);
-    executor.fork(() -> input.run(executor.inputs.openSenders(broadcast.id(), taskScope.task)));
+    executor.fork(
+        executor.getProfiler(broadcast).sinkMeter,
+        () -> input.run(executor.inputs.openSenders(broadcast.id(), taskScope.task)));
     if (taskScope.isFirstTask()) {
+      Pipeline receiver =
+          executor
+              .getProfiler(broadcast)
+              .profilePipeline(
+                  1,
+                  () ->
+                      sinks ->
+                          executor.drainReaders(
+                              executor.inputs.openReceivers(broadcast.id(), taskScope.task),
+                              sinks));
+      int userCount = executor.getLocalTaskCount() * scope.getRangeCount();
       executor.fork(
-          () -> {
-            List<BatchSink> builders =
-                createBuilders(
-                    join, taskScope, build, executor.getLocalTaskCount() * scope.getRangeCount());
-            executor.drainReaders(
-                executor.inputs.openReceivers(broadcast.id(), taskScope.task),
-                executor.countRows(broadcast.id(), limitRows(join, builders)));
-          });
+          executor.getProfiler(join).sinkMeter,
+          () -> receiver.run(limitRows(join, createBuilders(join, taskScope, build, userCount))));
     }
     return build;
   }

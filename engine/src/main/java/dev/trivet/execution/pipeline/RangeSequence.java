@@ -67,11 +67,7 @@ final class RangeSequence {
 
   /** Runs {@code action} once fewer than {@link #CONCURRENT_BUCKET_COUNT} others run. */
   void runBucket(Runnable action) {
-    try {
-      bucketPermits.acquire();
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
-    }
+    Futures.acquirePermits(bucketPermits, 1);
     action.run();
     bucketPermits.release();
   }

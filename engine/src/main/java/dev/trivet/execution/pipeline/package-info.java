@@ -7,6 +7,8 @@
  * which pushes its rows into a sink. A pipeline thus waits only for its own hash tables and runtime
  * filters, and a left-deep tree holds two tables at a time without any barrier between nodes.
  *
+ * <p>Preparing a node also profiles it: see {@code OperatorProfiler}.
+ *
  * <p>No cycle of waits can form: a build or a stored output never waits for its consumer, an
  * exchange receiver always drains its input, and the optimizer orders runtime filters.
  */

@@ -148,9 +148,10 @@ class LargeJoinTest {
     int laneCount = 4;
     long laneBatchCount = (1L << 31) / 2048 / laneCount + 1;
     ChecksumSink output = new ChecksumSink(KeyDistribution.DENSE, new AtomicLong());
+    IoAccount account = new IoAccount();
     try (ExecutionContext context =
         new ExecutionContext(
-            pool.createGrant(0), space, new CpuScheduler(laneCount), new IoAccount(), 2048)) {
+            pool.createGrant(0), space, new CpuScheduler(laneCount), account, 2048)) {
       TestLanes.runJoin(
           createSpec(DataType.BIGINT),
           context,
@@ -164,7 +165,7 @@ class LargeJoinTest {
             }
             prober.finish();
           });
-      assertThat(context.getSpilledBytes()).isPositive();
+      assertThat(account.getDiskBytes()).isPositive();
     }
     assertThat(output.checksum.get()).isEqualTo(hashPair(0, 0) * 2048 * laneBatchCount * laneCount);
   }

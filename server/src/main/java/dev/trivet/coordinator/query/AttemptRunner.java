@@ -17,15 +17,14 @@ import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.plan.Column;
-import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics.RangeStatistics;
+import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.LoadTarget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +41,7 @@ final class AttemptRunner {
 
   private final QueryRunner runner;
   private final RunFragment request;
-  private final Map<String, FragmentStatistics> statistics = new LinkedHashMap<>();
+  private final AttemptReports reports;
   private final Map<Integer, byte[]> firstBlocks = new HashMap<>();
   private final CompletableFuture<RunOutcome> end = new CompletableFuture<>();
   private final Map<String, FragmentOutcome> replies = new ConcurrentHashMap<>();
@@ -50,14 +49,19 @@ final class AttemptRunner {
   AttemptRunner(QueryRunner runner, RunFragment request) {
     this.runner = runner;
     this.request = request;
+    reports = new AttemptReports(runner.transport, request);
   }
 
   Set<String> getWorkerIds() {
     return new LinkedHashSet<>(request.layout().taskNodeIds());
   }
 
-  Map<String, FragmentStatistics> getStatistics() {
-    return statistics;
+  TaskLayout getLayout() {
+    return request.layout();
+  }
+
+  AttemptReports getReports() {
+    return reports;
   }
 
   RangeStatistics getRangeStatistics() {
@@ -97,6 +101,8 @@ final class AttemptRunner {
       return monitor.monitorUntil(end);
     } finally {
       runner.runningAttempts.remove(request.attemptId());
+      // The workers that have not completed drop their measurements with the attempt.
+      reports.requestReports();
     }
   }
 
@@ -105,7 +111,6 @@ final class AttemptRunner {
     int[] blockCounts = new int[request.layout().getTaskCount()];
     for (String nodeId : getWorkerIds()) {
       Completed reply = (Completed) requireNonNull(replies.get(nodeId));
-      statistics.put(nodeId, reply.statistics());
       firstBlocks.putAll(reply.firstBlocks());
       reply.blockCounts().forEach((task, count) -> blockCounts[task] = count);
     }
@@ -128,8 +133,7 @@ final class AttemptRunner {
    */
   void deliverResult(
       StoredOutput output, QueryPlan plan, @Nullable ResultLoad load, ResultSpool spool) {
-    long rowCount =
-        statistics.values().stream().mapToLong(FragmentStatistics::outputRowCount).sum();
+    long rowCount = reports.getOutputRowCount();
     long batchCount = (long) output.nodeIds().size() * request.layout().scanTasks().length;
     if (load != null
         && plan.offset() == 0
@@ -209,7 +213,7 @@ final class AttemptRunner {
     }
     replies.put(nodeId, reply);
     switch (reply) {
-      case Completed _ -> {}
+      case Completed completed -> reports.setFinalReport(nodeId, completed.report());
       case Overflowed(int joinId) -> end.complete(new RunOutcome.BroadcastExceeded(joinId));
       case Preempted(long grantBytes) -> end.complete(new RunOutcome.GrantReduced(grantBytes));
       case Failed(SqlState state, String message, List<String> lostNodeIds) ->

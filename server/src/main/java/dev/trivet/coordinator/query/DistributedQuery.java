@@ -14,7 +14,6 @@ import dev.trivet.execution.ThreadScope;
 import dev.trivet.io.Futures;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.FragmentSize;
-import dev.trivet.plan.QueryStatistics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,32 +34,28 @@ final class DistributedQuery {
   private final QueryRunner runner;
   private final QueryRequest request;
   private final long queryId;
-  private final long startNanos;
   private final WorkerSelector selector;
   private final CrashCounter crashes;
   private final FailureCounter failures = new FailureCounter();
   private final AtomicInteger stallCount = new AtomicInteger();
+  private final QueryProfiler profiler;
   private final PlanExecution execution;
   private PlanExecution.Resources resources;
-  private double planningSeconds;
-  private double queuedSeconds;
-  private int replanCount;
 
   /** Plans the query. */
   DistributedQuery(QueryRunner runner, QueryRequest request, long queryId) {
     this.runner = runner;
     this.request = request;
     this.queryId = queryId;
-    startNanos = runner.clock.getNanoTime();
+    long startNanos = runner.clock.getNanoTime();
     selector =
         new WorkerSelector(
             runner.membership, runner.stalls, failures, request.snapshot().getState());
     crashes = new CrashCounter(runner);
     resources = runner.diagnoser.callWithConfirmedView(this::selectResources);
-    execution =
-        new PlanExecution(
-            runner, request, queryId, startNanos, runner.optimize(request, resources.workers()));
-    planningSeconds = runner.clock.getSecondsSince(startNanos);
+    OptimizedPlan plan = runner.optimize(request, resources.workers());
+    profiler = new QueryProfiler(runner.clock, request, plan, startNanos);
+    execution = new PlanExecution(runner, request, queryId, profiler, plan);
   }
 
   QueryResult run() {
@@ -69,11 +64,12 @@ final class DistributedQuery {
         runner.admission.enqueueQuery(
             queryId, computeDemand(execution.getPlan()), execution::applyPriority)) {
       ticket.awaitAdmission();
-      queuedSeconds = runner.clock.getSecondsSince(startNanos) - planningSeconds;
+      profiler.recordAdmission();
       request.progress().setPhase(Phase.RUNNING);
       return runUntilSuccess(ticket);
     } finally {
       execution.endQuery();
+      profiler.endQuery();
     }
   }
 
@@ -108,7 +104,7 @@ final class DistributedQuery {
       }
       switch (outcome) {
         case RunOutcome.Succeeded() -> {
-          return new QueryResult(spool, plan, publishStatistics(spool.getRowCount()));
+          return new QueryResult(spool, plan, profiler.publishStatistics(spool.getRowCount()));
         }
         case RunOutcome.Revised(OptimizedPlan revised) ->
             continueWithRevision(revised, "the plan's row counts differ from their estimates");
@@ -150,10 +146,7 @@ final class DistributedQuery {
               threads.fail(createLossError(nodeId));
             }
           });
-      threads.run(
-          () ->
-              outcome.complete(
-                  execution.runFragments(resources, spool, () -> publishStatistics(0))));
+      threads.run(() -> outcome.complete(execution.runFragments(resources, spool)));
       return outcome.join();
     } catch (RuntimeException e) {
       return RunOutcome.ofError(TrivetException.from(e));
@@ -225,7 +218,7 @@ final class DistributedQuery {
         selector.takeLostIds(), getIncarnations(resources.workers()).keySet())) {
       long replanStartNanos = runner.clock.getNanoTime();
       execution.restartWith(runner.optimize(request, resources.workers()));
-      planningSeconds += runner.clock.getSecondsSince(replanStartNanos);
+      profiler.addPlanningSeconds(runner.clock.getSecondsSince(replanStartNanos));
     } else {
       LOG.info("query {} resumes from its committed outputs and ranges", queryId);
     }
@@ -259,7 +252,7 @@ final class DistributedQuery {
 
   private void recordReplanning(String reason) {
     LOG.info("query {} is planned again: {}", queryId, reason);
-    replanCount++;
+    profiler.recordReplanning();
   }
 
   /** Returns workers that have a replica of every scanned bucket. */
@@ -289,19 +282,6 @@ final class DistributedQuery {
     TableVersions tables = new TableVersions(request.snapshot(), getIncarnations(workers).keySet());
     tables.find(request.query().root());
     return new PlanExecution.Resources(QueryRunner.checkAnyWorker(workers), tables);
-  }
-
-  private QueryStatistics publishStatistics(long resultRowCount) {
-    QueryStatistics statistics =
-        new QueryStatistics(
-            planningSeconds,
-            queuedSeconds,
-            runner.clock.getSecondsSince(startNanos),
-            resultRowCount,
-            replanCount,
-            execution.getFragmentRuns());
-    request.progress().setStatistics(statistics);
-    return statistics;
   }
 
   private static Map<String, Long> getIncarnations(List<WorkerStatus> workers) {

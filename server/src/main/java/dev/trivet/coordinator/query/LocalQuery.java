@@ -54,7 +54,7 @@ final class LocalQuery implements FragmentInputs {
           spool,
           optimized,
           new QueryStatistics(
-              planningSeconds, 0, elapsedSeconds, spool.getRowCount(), 0, List.of()));
+              planningSeconds, 0, elapsedSeconds, spool.getRowCount(), 0, 0, List.of()));
     } catch (RuntimeException e) {
       spool.close();
       throw e;

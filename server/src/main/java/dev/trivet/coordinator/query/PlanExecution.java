@@ -16,16 +16,13 @@ import dev.trivet.optimizer.estimate.Observation;
 import dev.trivet.optimizer.estimate.ProgressExtrapolator;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
-import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
-import dev.trivet.plan.QueryStatistics.FragmentRun;
 import dev.trivet.plan.TaskLayout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,11 +45,9 @@ final class PlanExecution {
   private final QueryRunner runner;
   private final QueryRequest request;
   private final long queryId;
-  private final long startNanos;
+  private final QueryProfiler profiler;
   private final Set<String> contactedWorkerIds = ConcurrentHashMap.newKeySet();
   private final List<Long> releasedAttemptIds = new ArrayList<>();
-  private final Map<Integer, Integer> attemptCounts = new HashMap<>();
-  private final Map<Integer, FragmentRun> runs = new TreeMap<>();
   private final SortedMap<Integer, FragmentCheckpoints> checkpoints = new TreeMap<>();
   private final List<Long> startedRangeIds = new ArrayList<>();
   private ExecutionOptions options;
@@ -62,11 +57,15 @@ final class PlanExecution {
   private volatile Priority priority = Priority.URGENT;
 
   PlanExecution(
-      QueryRunner runner, QueryRequest request, long queryId, long startNanos, OptimizedPlan plan) {
+      QueryRunner runner,
+      QueryRequest request,
+      long queryId,
+      QueryProfiler profiler,
+      OptimizedPlan plan) {
     this.runner = runner;
     this.request = request;
     this.queryId = queryId;
-    this.startNanos = startNanos;
+    this.profiler = profiler;
     options = request.options();
     optimized = plan;
     scheduler = new FragmentScheduler(plan.plan());
@@ -74,10 +73,6 @@ final class PlanExecution {
 
   OptimizedPlan getPlan() {
     return optimized;
-  }
-
-  List<FragmentRun> getFragmentRuns() {
-    return List.copyOf(runs.values());
   }
 
   /** Returns whether a worker has not reported the end of the latest attempt. */
@@ -103,13 +98,12 @@ final class PlanExecution {
   }
 
   /** Runs the remaining fragments, of which the last one fills {@code spool}. */
-  RunOutcome runFragments(Resources resources, ResultSpool spool, Runnable onFragmentEnd) {
+  RunOutcome runFragments(Resources resources, ResultSpool spool) {
     for (Fragment fragment : scheduler.getRemainingFragments()) {
       RunOutcome outcome = runFragment(fragment, resources, spool);
       if (!(outcome instanceof RunOutcome.Succeeded)) {
         return outcome;
       }
-      onFragmentEnd.run();
       OptimizedPlan revised = isLast(fragment) ? null : reviseAfterCommit(fragment);
       if (revised != null) {
         return new RunOutcome.Revised(revised);
@@ -144,10 +138,9 @@ final class PlanExecution {
       return false;
     }
     optimized = plan;
-    request.progress().setPlan(plan);
     scheduler.continueWith(plan.plan());
     int lastKeptId = Collections.max(scheduler.getCommittedFragmentIds());
-    runs.keySet().removeIf(fragmentId -> fragmentId > lastKeptId);
+    profiler.changePlan(plan, lastKeptId + 1);
     dropCheckpointsFrom(lastKeptId + 1);
     return true;
   }
@@ -155,9 +148,8 @@ final class PlanExecution {
   void restartWith(OptimizedPlan plan) {
     releasedAttemptIds.addAll(scheduler.getCommittedAttemptIds());
     optimized = plan;
-    request.progress().setPlan(plan);
     scheduler = new FragmentScheduler(plan.plan());
-    runs.clear();
+    profiler.changePlan(plan, 0);
     dropCheckpointsFrom(0);
   }
 
@@ -211,13 +203,12 @@ final class PlanExecution {
 
   private RunOutcome runFragment(Fragment fragment, Resources resources, ResultSpool spool) {
     releasedAttemptIds.addAll(scheduler.releaseUnusedOutputs());
-    double startSeconds = runner.clock.getSecondsSince(startNanos);
     RunFragment call = createCall(fragment, resources);
     AttemptRunner attempt = new AttemptRunner(runner, call);
     lastAttempt = attempt;
     contactedWorkerIds.addAll(attempt.getWorkerIds());
     boolean isResumed = attempt.getRangeStatistics().resumedFraction() > 0;
-    int attemptCount = attemptCounts.merge(fragment.id(), 1, Integer::sum);
+    profiler.beginAttempt(attempt);
     // Listed first, so that the next fragment or the restart drops it unless it commits.
     releasedAttemptIds.add(call.attemptId());
     RunOutcome outcome =
@@ -240,16 +231,7 @@ final class PlanExecution {
       releasedAttemptIds.clear();
       scheduler.commit(fragment, new CommittedOutput(output, call.mirrorNodeIds()));
     }
-    double elapsedSeconds = runner.clock.getSecondsSince(startNanos) - startSeconds;
-    runs.put(
-        fragment.id(),
-        new FragmentRun(
-            fragment.id(),
-            attemptCount,
-            startSeconds,
-            elapsedSeconds,
-            attempt.getRangeStatistics(),
-            attempt.getStatistics()));
+    profiler.commitAttempt();
     return outcome;
   }
 
@@ -277,10 +259,7 @@ final class PlanExecution {
   }
 
   private @Nullable OptimizedPlan reviseAfterCommit(Fragment fragment) {
-    long rowCount =
-        Objects.requireNonNull(runs.get(fragment.id())).workers().values().stream()
-            .mapToLong(FragmentStatistics::outputRowCount)
-            .sum();
+    long rowCount = Objects.requireNonNull(lastAttempt).getReports().getOutputRowCount();
     List<Observation> observations = List.of(Observation.ofCommittedOutput(rowCount));
     return optimized
         .replanner()

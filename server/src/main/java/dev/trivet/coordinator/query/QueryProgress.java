@@ -19,20 +19,27 @@ public final class QueryProgress {
     FINISHED
   }
 
+  /** A plan, with its measurements once it runs. Those of a running attempt are a poll old. */
+  public record Profile(OptimizedPlan plan, @Nullable QueryStatistics statistics) {}
+
   private final Clock clock = Clock.getSystemClock();
   private Map<Phase, Double> endedPhaseSeconds = Map.of();
   private long phaseStartNanos = clock.getNanoTime();
   private volatile Phase phase = Phase.PLANNING;
-  private volatile @Nullable OptimizedPlan plan;
+  private volatile @Nullable Profile profile;
   private volatile long planBytes;
-  private volatile @Nullable QueryStatistics statistics;
+  private volatile double doneFraction;
 
   public Phase getPhase() {
     return phase;
   }
 
   public Optional<OptimizedPlan> getPlan() {
-    return Optional.ofNullable(plan);
+    return getProfile().map(Profile::plan);
+  }
+
+  public Optional<Profile> getProfile() {
+    return Optional.ofNullable(profile);
   }
 
   /** Returns the memory of the plan, or 0 before there is one. */
@@ -40,9 +47,13 @@ public final class QueryProgress {
     return planBytes;
   }
 
-  /** Returns the measurements of the fragments that are committed so far. */
   public Optional<QueryStatistics> getStatistics() {
-    return Optional.ofNullable(statistics);
+    return getProfile().map(Profile::statistics);
+  }
+
+  /** Returns the part of the plan's work that is done: see {@link ProgressEstimator}. */
+  public double getDoneFraction() {
+    return doneFraction;
   }
 
   /** Returns the time in each phase that has begun. PLANNING includes binding. */
@@ -60,10 +71,11 @@ public final class QueryProgress {
 
   void setPlan(OptimizedPlan newPlan) {
     planBytes = FragmentSize.estimatePlanBytes(newPlan.plan());
-    plan = newPlan.withoutPlanner();
+    setProfile(newPlan, null, 0);
   }
 
-  void setStatistics(QueryStatistics newStatistics) {
-    statistics = newStatistics;
+  void setProfile(OptimizedPlan plan, @Nullable QueryStatistics statistics, double fraction) {
+    profile = new Profile(plan.withoutPlanner(), statistics);
+    doneFraction = fraction;
   }
 }

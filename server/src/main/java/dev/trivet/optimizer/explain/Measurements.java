@@ -4,9 +4,7 @@ import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.QueryStatistics;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sums of what the workers measured. Without statistics, nothing is measured. */
@@ -22,38 +20,11 @@ record Measurements(@Nullable QueryStatistics statistics) {
         .orElse(null);
   }
 
-  /**
-   * Returns the output rows of a join or an exchange on all workers, or null if none reported it.
-   */
-  @Nullable Long findRowCount(int nodeId) {
-    return streamWorkers()
-        .map(worker -> worker.rowCounts().get(nodeId))
-        .filter(Objects::nonNull)
-        .reduce(Long::sum)
-        .orElse(null);
-  }
-
-  /**
-   * Returns when the last worker finished a join or an exchange, from its fragment's start, or
-   * null.
-   */
-  @Nullable Double findFinishSeconds(int nodeId) {
-    return streamWorkers()
-        .map(worker -> worker.finishSeconds().get(nodeId))
-        .filter(Objects::nonNull)
-        .reduce(Math::max)
-        .orElse(null);
-  }
-
   static double sum(FragmentRun run, ToDoubleFunction<FragmentStatistics> measure) {
     return run.workers().values().stream().mapToDouble(measure).sum();
   }
 
   static double findMaximum(FragmentRun run, ToDoubleFunction<FragmentStatistics> measure) {
     return run.workers().values().stream().mapToDouble(measure).max().orElse(0);
-  }
-
-  private Stream<FragmentStatistics> streamWorkers() {
-    return getRuns().stream().flatMap(run -> run.workers().values().stream());
   }
 }

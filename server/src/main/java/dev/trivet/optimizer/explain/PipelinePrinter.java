@@ -10,6 +10,8 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
+import dev.trivet.plan.OperatorMetric;
+import dev.trivet.plan.OperatorStatistics;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
@@ -46,14 +48,23 @@ final class PipelinePrinter {
   private static final int MAX_EXPRESSION_LENGTH = 90;
 
   private final OptimizedPlan plan;
-  private final Measurements measurements;
+  private final Map<Integer, OperatorStatistics> statisticsById = new HashMap<>();
   private final Map<Integer, Join> joins = new HashMap<>();
   private final Set<Integer> perBucketJoinIds = new HashSet<>();
   private final Map<Integer, Join> filterSources = new HashMap<>();
 
-  PipelinePrinter(OptimizedPlan plan, Measurements measurements) {
+  PipelinePrinter(OptimizedPlan plan, OperatorProfile profile) {
     this.plan = plan;
-    this.measurements = measurements;
+    for (OperatorProfile.Entry entry : profile.entries()) {
+      if (entry.operator().isOutput() || !entry.run().isCommitted()) {
+        continue;
+      }
+      switch (entry.operator().node()) {
+        case Join join -> statisticsById.put(join.id(), entry.statistics());
+        case Exchange exchange -> statisticsById.put(exchange.id(), entry.statistics());
+        default -> {}
+      }
+    }
     plan.plan().fragments().forEach(fragment -> indexJoins(fragment.root(), false));
   }
 
@@ -67,6 +78,13 @@ final class PipelinePrinter {
   /** Returns the tables and earlier segments that {@code segment} reads, its probe input first. */
   List<String> listInputs(Segment segment) {
     return listInputs(findRoot(segment)).toList();
+  }
+
+  /** Describes one operator without its inputs. */
+  String describeOperator(PlanOperator operator) {
+    return operator.isOutput()
+        ? "Store output"
+        : describeNode(operator.node(), operator.isPerBucket());
   }
 
   private Stream<String> listInputs(PlanNode node) {
@@ -116,34 +134,39 @@ final class PipelinePrinter {
       case PerBucket loop -> lines.addAll(print(loop.input(), true));
       case Unary unary -> {
         lines.addAll(print(unary.input(), perBucket && !(unary instanceof Exchange)));
-        lines.add(describeOperator(unary, perBucket));
+        lines.add(
+            describeNode(unary, perBucket)
+                + (unary instanceof Exchange exchange ? describeRows(exchange.id()) : ""));
       }
-      case Scan scan -> lines.add("Scan " + describeScan(scan));
-      case Values values ->
-          lines.add("Values, " + Formats.formatCounted(values.rows().size(), "row"));
-      case ReadOutput read -> lines.add("Read " + nameSegment(read.fragmentId(), Segment.NO_JOIN));
+      case PlanNode.Leaf leaf -> lines.add(describeNode(leaf, perBucket));
     }
     return lines;
   }
 
-  private List<String> printJoin(Join join, boolean perBucket) {
+  private static String nameJoin(Join join) {
+    String kind =
+        join.type() == JoinType.INNER
+            ? ""
+            : " (" + Formats.formatName(join.type()).replace('_', ' ') + ")";
+    return "Join #" + join.id() + kind;
+  }
+
+  private static String describeJoinMethod(Join join, boolean perBucket) {
     List<String> conditions = new ArrayList<>();
     join.keys().forEach(key -> conditions.add(describeKey(key)));
     if (!join.residual().equals(Constant.TRUE)) {
       conditions.add(describeExpression(join.residual()));
     }
-    String kind =
-        join.type() == JoinType.INNER
-            ? ""
-            : " (" + Formats.formatName(join.type()).replace('_', ' ') + ")";
-    String suffix =
-        ", %s%s, on %s%s"
-            .formatted(
-                describeDistribution(join, perBucket),
-                join.maxResidentBytes() == Join.NO_MEMORY_LIMIT ? "" : ", spilling",
-                conditions.isEmpty() ? "true" : String.join(", ", conditions),
-                describeRows(join.id()));
-    String prefix = "Join #" + join.id() + kind + " build ";
+    return ", %s%s, on %s"
+        .formatted(
+            describeDistribution(join, perBucket),
+            join.maxResidentBytes() == Join.NO_MEMORY_LIMIT ? "" : ", spilling",
+            conditions.isEmpty() ? "true" : String.join(", ", conditions));
+  }
+
+  private List<String> printJoin(Join join, boolean perBucket) {
+    String prefix = nameJoin(join) + " build ";
+    String suffix = describeJoinMethod(join, perBucket) + describeRows(join.id());
     String segment = findBuildSegment(join);
     if (segment != null) {
       return List.of(prefix + segment + suffix);
@@ -171,8 +194,13 @@ final class PipelinePrinter {
     return perBucket ? "local per bucket" : "local";
   }
 
-  private String describeOperator(Unary node, boolean perBucket) {
+  private String describeNode(PlanNode node, boolean perBucket) {
     return switch (node) {
+      case Scan scan -> "Scan " + describeScan(scan);
+      case Values values -> "Values, " + Formats.formatCounted(values.rows().size(), "row");
+      case ReadOutput read -> "Read " + nameSegment(read.fragmentId(), Segment.NO_JOIN);
+      case Join join -> nameJoin(join) + describeJoinMethod(join, perBucket);
+      case Project project -> "Project" + describeComputations(project);
       case Filter filter -> "Filter " + describeExpression(filter.predicate());
       case Expand expand -> "Expand each row to " + expand.projections().size();
       case Aggregate aggregate ->
@@ -193,9 +221,22 @@ final class PipelinePrinter {
               + (sort.limit() == Sort.NO_LIMIT ? "" : ", limit " + sort.limit());
       case TopFilter top ->
           "Keep the first " + top.limit() + " by " + top.key().column().name() + ", with ties";
-      case Exchange exchange -> describeRouting(exchange.routing()) + describeRows(exchange.id());
-      case Project _, PerBucket _, Shared _ -> node.getClass().getSimpleName();
+      case Exchange exchange -> describeRouting(exchange.routing());
+      case PerBucket _ -> "For each bucket";
+      case Union _, Shared _ -> node.getClass().getSimpleName();
     };
+  }
+
+  private static String describeComputations(Project project) {
+    List<Expression> computed =
+        project.expressions().stream()
+            .filter(expression -> !(expression instanceof Column))
+            .toList();
+    return computed.isEmpty()
+        ? ""
+        : " "
+            + describeExpression(computed.getFirst())
+            + (computed.size() == 1 ? "" : " and " + (computed.size() - 1) + " more");
   }
 
   private static String describeLimit(@Nullable RankLimit limit) {
@@ -233,13 +274,18 @@ final class PipelinePrinter {
   }
 
   private String describeRows(int nodeId) {
-    Long measured = measurements.findRowCount(nodeId);
-    Double finishSeconds = measurements.findFinishSeconds(nodeId);
-    return "  [%s rows%s%s]"
+    OperatorStatistics statistics = statisticsById.get(nodeId);
+    String measured =
+        statistics == null
+            ? ""
+            : "; actual %s at %s"
+                .formatted(
+                    Formats.formatCount((double) statistics.getSum(OperatorMetric.ROW_COUNT)),
+                    Formats.formatSeconds(
+                        statistics.getMaximum(OperatorMetric.FINISH_NANOS) / 1e9));
+    return "  [%s rows%s]"
         .formatted(
-            Formats.formatCount(plan.prediction().rowCounts().getOrDefault(nodeId, 0.0)),
-            measured == null ? "" : "; actual " + Formats.formatCount(measured.doubleValue()),
-            finishSeconds == null ? "" : " at " + Formats.formatSeconds(finishSeconds));
+            Formats.formatCount(plan.prediction().rowCounts().getOrDefault(nodeId, 0.0)), measured);
   }
 
   private @Nullable String findBuildSegment(Join join) {

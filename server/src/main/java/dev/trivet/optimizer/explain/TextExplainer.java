@@ -23,17 +23,20 @@ final class TextExplainer {
   private final OptimizedPlan plan;
   private final Prediction prediction;
   private final Measurements measurements;
+  private final OperatorProfile profile;
+  private final PipelinePrinter printer;
   private final List<String> lines = new ArrayList<>();
 
   TextExplainer(OptimizedPlan plan, Measurements measurements) {
     this.plan = plan;
     this.measurements = measurements;
     prediction = plan.prediction();
+    profile = OperatorProfile.create(plan, measurements);
+    printer = new PipelinePrinter(plan, profile);
   }
 
   List<String> explain() {
     addSummary();
-    PipelinePrinter printer = new PipelinePrinter(plan, measurements);
     for (int index = 0; index < prediction.segments().size(); index++) {
       Segment segment = prediction.segments().get(index);
       addSegmentHeader(index + 1, segment, printer.listInputs(segment));
@@ -54,6 +57,7 @@ final class TextExplainer {
       lines.add("Stages of segment " + (index + 1) + ":");
       printer.print(prediction.segments().get(index)).forEach(line -> lines.add("  " + line));
     }
+    lines.addAll(OperatorTable.formatLines(profile, printer));
     return lines;
   }
 
@@ -119,6 +123,19 @@ final class TextExplainer {
         lines.add(
             "Planned again %s, after assumptions proved wrong; this is the last plan"
                 .formatted(Formats.formatCounted(statistics.replanCount(), "time")));
+      }
+      if (statistics.discardedCpuSeconds() > 0) {
+        lines.add(
+            "Discarded attempts: cpu " + Formats.formatSeconds(statistics.discardedCpuSeconds()));
+      }
+      OperatorProfile.Entry costliest = profile.costliest();
+      if (costliest != null) {
+        lines.add(
+            "Costliest operator (* below): %s; %s %s on its busiest worker"
+                .formatted(
+                    printer.describeOperator(costliest.operator()),
+                    Formats.formatName(costliest.work().getBottleneck()),
+                    Formats.formatSeconds(costliest.getBusySeconds())));
       }
     }
   }

@@ -36,7 +36,7 @@ public record FinishedFragments(
   public static final FinishedFragments NONE =
       new FinishedFragments(
           List.of(),
-          new Prediction(0, List.of(), Map.of(), 0, false),
+          new Prediction(0, List.of(), Map.of(), List.of(), 0, false),
           Map.of(),
           Map.of(),
           Map.of(),

@@ -47,6 +47,8 @@ final class PlanBuilder {
   private final List<Fragment> fragments = new ArrayList<>();
   private final List<Segment> segments = new ArrayList<>();
   private final Map<Integer, Double> rowCounts = new HashMap<>();
+  private final List<List<Double>> operatorRowCounts = new ArrayList<>();
+  private final NodeEstimates estimates = new NodeEstimates();
   private final PlanTrace trace;
   private int nextNodeId;
   private double sharedSeconds;
@@ -78,6 +80,7 @@ final class PlanBuilder {
     fragments.addAll(finished.fragments());
     segments.addAll(finished.prediction().segments());
     rowCounts.putAll(finished.prediction().rowCounts());
+    operatorRowCounts.addAll(finished.prediction().operatorRowCounts());
     corrections.putAll(finished.corrections());
     nextNodeId = rowCounts.size() + 1;
   }
@@ -108,6 +111,7 @@ final class PlanBuilder {
         sharedSeconds + result.cost().getSeconds() + deliverySeconds,
         List.copyOf(segments),
         Map.copyOf(rowCounts),
+        List.copyOf(operatorRowCounts),
         segments.stream()
             .map(Segment::work)
             .mapToDouble(context.model()::getNominalCpuSeconds)
@@ -171,6 +175,7 @@ final class PlanBuilder {
       Boundary boundary) {
     SegmentState state = new SegmentState(new ArrayList<>());
     PlanNode root = build(output, new Position(state, false, 1));
+    operatorRowCounts.add(estimates.listRowCounts(root));
     if (context.usesRuntimeFilters()) {
       root = new RuntimeFilterPlacer(context, trace.joins).placeFilters(root);
     }
@@ -203,6 +208,12 @@ final class PlanBuilder {
   }
 
   private PlanNode build(Candidate candidate, Position position) {
+    PlanNode node = buildStep(candidate, position);
+    estimates.setRowCount(node, candidate.size().rowCount() * position.passFraction());
+    return node;
+  }
+
+  private PlanNode buildStep(Candidate candidate, Position position) {
     boolean perBucket =
         (candidate.step() instanceof Step.Operator operator && operator.perBucket())
             || (candidate.step() instanceof Step.HashJoin join && join.perBucket());

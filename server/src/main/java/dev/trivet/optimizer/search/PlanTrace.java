@@ -117,6 +117,7 @@ public final class PlanTrace {
             0,
             prediction.segments().stream().filter(s -> s.fragmentId() < keptCount).toList(),
             prediction.rowCounts(),
+            prediction.operatorRowCounts().subList(0, keptCount),
             0,
             false),
         plan.corrections(),

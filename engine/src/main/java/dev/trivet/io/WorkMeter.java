@@ -1,0 +1,142 @@
+package dev.trivet.io;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The CPU time, I/O and memory of one operator on one node. Each thread has a current meter, which
+ * disks, calls, spill files and memory reservations charge, so an operator measures nothing itself.
+ * Any thread may read a meter.
+ */
+public final class WorkMeter {
+  /** The meter of a thread that works for no operator. Nothing reads it. */
+  public static final WorkMeter NONE = new WorkMeter();
+
+  private static final ThreadLocal<ThreadState> STATES = ThreadLocal.withInitial(ThreadState::new);
+
+  /** Closing it restores the meter that was current before {@link #activate}. */
+  public interface Activation extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  private final WorkMeter total;
+  private final LongAdder cpuNanos = new LongAdder();
+  private final LongAdder readBytes = new LongAdder();
+  private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder spilledBytes = new LongAdder();
+  private final AtomicLong memoryBytes = new AtomicLong();
+  private final AtomicLong peakMemoryBytes = new AtomicLong();
+  private final Activation restorer = this::restoreMeter;
+
+  public WorkMeter() {
+    total = this;
+  }
+
+  /**
+   * Creates the meter of a phase, which has its own CPU time and charges bytes to {@code total}.
+   */
+  public WorkMeter(WorkMeter total) {
+    this.total = total;
+  }
+
+  public static WorkMeter getCurrent() {
+    return STATES.get().meter;
+  }
+
+  /**
+   * Stops the current meter for a wait. This is optional: see {@link CarrierClock} for the error of
+   * a wait without it.
+   */
+  public static Activation suspendCurrent() {
+    return NONE.activate();
+  }
+
+  /**
+   * Makes this the calling thread's meter. It reads the clock, so call it per batch, not per row.
+   */
+  public Activation activate() {
+    return STATES.get().switchMeter(this).restorer;
+  }
+
+  /** Runs {@code task} with this as the current meter. */
+  public void runTask(Runnable task) {
+    try (Activation _ = activate()) {
+      task.run();
+    }
+  }
+
+  /** Like {@link #runTask}, for a task with a result. */
+  public <T> T callTask(Supplier<T> task) {
+    try (Activation _ = activate()) {
+      return task.get();
+    }
+  }
+
+  public void addReadBytes(long bytes) {
+    total.readBytes.add(bytes);
+  }
+
+  public void addSentBytes(long bytes) {
+    total.sentBytes.add(bytes);
+  }
+
+  public void addSpilledBytes(long bytes) {
+    total.spilledBytes.add(bytes);
+  }
+
+  /** {@code deltaBytes} is negative for a release. */
+  public void addMemoryBytes(long deltaBytes) {
+    total.peakMemoryBytes.accumulateAndGet(total.memoryBytes.addAndGet(deltaBytes), Math::max);
+  }
+
+  /** Returns the CPU time without that of the phases. */
+  public long getCpuNanos() {
+    return cpuNanos.sum();
+  }
+
+  public long getReadBytes() {
+    return readBytes.sum();
+  }
+
+  public long getSentBytes() {
+    return sentBytes.sum();
+  }
+
+  public long getSpilledBytes() {
+    return spilledBytes.sum();
+  }
+
+  public long getPeakMemoryBytes() {
+    return peakMemoryBytes.get();
+  }
+
+  private void restoreMeter() {
+    var _ = STATES.get().switchMeter(this);
+  }
+
+  private static final class ThreadState {
+    private WorkMeter meter = NONE;
+    private @Nullable CarrierClock clock;
+    private long switchNanos;
+
+    /** Charges the time since the last switch to the previous meter, and returns that meter. */
+    WorkMeter switchMeter(WorkMeter next) {
+      WorkMeter previous = meter;
+      if (!next.equals(previous)) {
+        clock = CarrierClock.findCurrent(clock);
+        long nowNanos = System.nanoTime();
+        if (previous.equals(NONE)) {
+          clock.skipInterval(nowNanos);
+        } else {
+          previous.cpuNanos.add(clock.measureInterval(switchNanos, nowNanos));
+        }
+        switchNanos = nowNanos;
+        meter = next;
+      }
+      return previous;
+    }
+  }
+}
