@@ -47,3 +47,6 @@ catalog's HyperLogLog sketch of a column has seen every value, so a value that c
 `LegacyLoadComparisonTest.refusesOtherValuesOfEqualSizeWithoutAReplica`. Both tests of `ForeignDirectoryTest` fail
 without the comparison. On real processes, with one of three directories from a 7026cb3 cluster whose table had another
 constant, 259d100 gave the sums 4,335 and 4,515 for 4,000. Now that worker is `foreign`, and the sum is right.
+
+**Directories, later.** [Disk identity](disk-identity.md#directories-of-7026cb3) replaced the sketches, and
+`refusesOtherValuesOfEqualSizeWithoutAReplica` passes.

@@ -30,3 +30,5 @@ loss of two disks, those workers would take no load until the damaged tables wer
 **Tests.** `AbsentDiskTest`, whose two tests of absent disks fail without the fix. A script with bind mounts showed the same on
 real processes. `LateMountTest` has no record: `loadAvoidsTheDirectoriesOfAbsentDisks` passes, and
 `loadAvoidsTheDirectoryOfAWorkersOnlyDisk` is expected to fail.
+
+**Superseded** by [disk identity](disk-identity.md), which replaces these fixes and their tests, and lists what remains.

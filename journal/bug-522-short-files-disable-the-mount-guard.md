@@ -12,3 +12,5 @@ none remained, and the worker used all.
 **Cost.** None.
 
 **Test.** `DiskFailureTest.loadsAvoidTheOnlyDiskWithoutAPartOfAnIncompleteFile`.
+
+**Superseded** by [disk identity](disk-identity.md), which replaces these fixes and their tests, and lists what remains.

@@ -14,3 +14,5 @@ incomplete file, and ignores older files that share no disk with them.
 **Cost.** Until a repair has ended, loads can also avoid a healthy disk that has only such older files.
 
 **Test.** `LateMountTest.loadAvoidsMountPointsWithThePartsOfAnEarlierAbsence` fails without the fix.
+
+**Superseded** by [disk identity](disk-identity.md), which replaces these fixes and their tests, and lists what remains.

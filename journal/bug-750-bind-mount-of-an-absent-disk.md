@@ -6,6 +6,6 @@
 
 **Cause.** `MountTable` compares only mount points. That of a bind mount is the same with and without the disk.
 
-**Open.** No fix has been tried. Comparing each mount's root, the fourth field of `mountinfo`, might tell them apart.
+**Fix.** [Disk identity](disk-identity.md). The inode and creation time of the mounted directory differ without the disk.
 
-**Test.** `AbsentDiskTest.loadAvoidsABindMountOfAnEmptyMountPoint` is an expected failure.
+**Test.** With an injected identity, a bind mount is `AbsentDiskTest.loadAvoidsWorkersWhoseOnlyDisksAreAbsent`.

@@ -6,4 +6,7 @@
 
 **Cause.** Since the fix of bug 512, a worker without a disk is `unreachable`, and `ClusterStarter` waits for all nodes.
 
-**Open.** That fix stays, because the earlier bug hid acknowledged rows. No fix has been tried, and there is no test.
+**Fix.** `cluster up` asks unreachable workers for the status of their [disks](disk-identity.md), does not wait for those that
+have none, and prints each refusal. If SQL needs those workers, it warns and leaves the nodes running.
+
+**Test.** `FormatCommandTest`.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -289,6 +290,16 @@ public final class Disk {
     }
     rename(temporaryName, name);
     syncDirectory(getParentName(name));
+  }
+
+  /** Gives a file to the owner of the root, so that a node can use what another user wrote. */
+  public void copyRootOwner(String name) {
+    runOperation(
+        "change the owner of",
+        name,
+        () ->
+            Files.setAttribute(
+                resolve(name), "owner:owner", Files.getOwner(root), LinkOption.NOFOLLOW_LINKS));
   }
 
   /** Sets a check that precedes each listing, and each creation, rename and deletion of a file. */

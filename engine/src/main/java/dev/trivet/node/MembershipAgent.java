@@ -46,7 +46,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final WorkerDescription description;
   private final RateService rateService;
   private final HistoryFile historyFile;
-  private final MountGuard mountGuard;
+  private final DiskGuard diskGuard;
   private final Map<String, HeartbeatReply> lastReplies = new ConcurrentHashMap<>();
   private final Map<String, Long> absenceIdsByCoordinator = new ConcurrentHashMap<>();
   private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
@@ -67,13 +67,13 @@ public final class MembershipAgent implements AutoCloseable {
       Node node,
       RateService rateService,
       HistoryFile historyFile,
-      MountGuard mountGuard,
+      DiskGuard diskGuard,
       RoundFence fence,
       ExchangeService exchanges) {
     this.node = node;
     this.rateService = rateService;
     this.historyFile = historyFile;
-    this.mountGuard = mountGuard;
+    this.diskGuard = diskGuard;
     transport = node.getTransport();
     NodeConfig config = node.getConfig();
     description =
@@ -108,6 +108,7 @@ public final class MembershipAgent implements AutoCloseable {
     transport.register(CalibrateWorker.class, this::calibrateWorker);
     transport.addDisconnectListener(this::acceptDisconnect);
     heartbeats.start();
+    diskGuard.startChecks(this::triggerHeartbeats);
   }
 
   @Override
@@ -123,7 +124,7 @@ public final class MembershipAgent implements AutoCloseable {
   }
 
   private void sendHeartbeats() {
-    if (!mountGuard.pollMounts()) {
+    if (!diskGuard.hasUsableDisk()) {
       return;
     }
     if (watchdog.advanceTick()) {
@@ -154,7 +155,13 @@ public final class MembershipAgent implements AutoCloseable {
                 .call(
                     coordinatorId,
                     new Heartbeat(
-                        description, clusterId, sequence, rates, caughtUp, idle, lastReply))
+                        description,
+                        clusterId,
+                        sequence,
+                        rates,
+                        caughtUp && diskGuard.isRecorded(),
+                        idle,
+                        lastReply))
                 .thenAccept(reply -> acceptReply(coordinatorId, reply));
       }
     }
@@ -205,6 +212,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   private void setAddresses(SetAddresses request) {
     historyFile.confirmCluster();
+    diskGuard.confirmCluster();
     for (WorkerDescription worker : request.workers()) {
       NodeAddress address = worker.address();
       if (!address.nodeId().equals(transport.getNodeId())) {
@@ -221,6 +229,7 @@ public final class MembershipAgent implements AutoCloseable {
 
   private void setCaughtUp(SetCaughtUp request) {
     caughtUp = request.caughtUp();
+    diskGuard.triggerCheck();
     triggerHeartbeats();
   }
 

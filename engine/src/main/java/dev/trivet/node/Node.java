@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** The disks, transport and service lifetimes that workers and coordinators have in common. */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final String OWNER_FILE_NAME = "node.toml";
+  static final String OWNER_FILE_NAME = "node.toml";
   private static final String LOCK_FILE_NAME = "lock";
   private static final long FORMAT_VERSION = 1;
   private static final int PROBE_TICKS_PER_FAILURE_TIMEOUT = 6;
@@ -200,6 +200,9 @@ public final class Node implements AutoCloseable {
     if (disk.exists(OWNER_FILE_NAME)) {
       checkOwner(readOwner(directory.resolve(OWNER_FILE_NAME)));
     } else {
+      if (!disk.exists(DiskIdFile.FILE_NAME)) {
+        DiskIdFile.writeId(disk, DiskIdFile.NO_ID);
+      }
       String owner =
           "format_version = %d%nnode_id = \"%s\"%n".formatted(FORMAT_VERSION, config.getNodeId());
       disk.replaceFile(OWNER_FILE_NAME, owner.getBytes(UTF_8), new IoAccount());

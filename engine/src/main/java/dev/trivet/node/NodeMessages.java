@@ -68,15 +68,6 @@ public final class NodeMessages {
   public record SetAddresses(List<WorkerDescription> workers, long minWindowBudgetBytes)
       implements Request<Void> {}
 
-  /** By the real path of a data directory, the mount points at or above it, outermost first. */
-  public record DirectoryMounts(Map<String, List<String>> mountsByDirectory) {}
-
-  /**
-   * Has a worker's {@link MountGuard} find its absent disks. Fails if all are absent, and otherwise
-   * returns what the coordinator records for the next check.
-   */
-  public record CheckMounts(DirectoryMounts recorded) implements Request<DirectoryMounts> {}
-
   /** Has a worker measure its rates: only once, unless {@code repeat} is set. */
   public record CalibrateWorker(String peerNodeId, boolean repeat) implements Request<NodeRates> {}
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +22,7 @@ final class DiskSet {
   private final Sizing sizing;
   private final RecentFailures<Disk> failedDisks = new RecentFailures<>();
   private final AtomicInteger rotation = new AtomicInteger();
-  private volatile Predicate<Disk> isAbsent = _ -> false;
+  private volatile DiskCheck check = new DiskCheck() {};
 
   DiskSet(List<Disk> disks, Sizing sizing) {
     if (disks.isEmpty()) {
@@ -33,8 +32,13 @@ final class DiskSet {
     this.sizing = sizing;
   }
 
-  void setAbsenceCheck(Predicate<Disk> isAbsent) {
-    this.isAbsent = isAbsent;
+  void setDiskCheck(DiskCheck check) {
+    this.check = check;
+  }
+
+  /** Throws, and records a failure of {@code disk}, if its file system has changed. */
+  void checkFileSystem(Disk disk) {
+    runWrite(disk, () -> check.checkFileSystem(disk));
   }
 
   static boolean isDiskFailure(TrivetException error) {
@@ -67,11 +71,11 @@ final class DiskSet {
     return listUsableDisks().stream().mapToLong(Disk::getFreeBytes).sum();
   }
 
-  /** Returns the mounted disks without a recent failure, or all of them if each has one. */
+  /** Returns the accepted disks without a recent failure, or all of them if each has one. */
   private List<Disk> listUsableDisks() {
-    List<Disk> mounted = disks.stream().filter(isAbsent.negate()).toList();
-    List<Disk> usable = mounted.stream().filter(disk -> !failedDisks.contains(disk)).toList();
-    return usable.isEmpty() ? mounted : usable;
+    List<Disk> accepted = disks.stream().filter(disk -> !check.isRefused(disk)).toList();
+    List<Disk> usable = accepted.stream().filter(disk -> !failedDisks.contains(disk)).toList();
+    return usable.isEmpty() ? accepted : usable;
   }
 
   List<Disk> getDisks() {
@@ -83,9 +87,11 @@ final class DiskSet {
    * without any disk on which its {@link #runWrite} failed.
    */
   <T> T writeWithFailover(Function<List<Disk>, T> writer) {
+    check.awaitRecord();
     List<Disk> targets = new ArrayList<>(listUsableDisks());
     if (targets.isEmpty()) {
-      throw new TrivetException(SqlState.IO_ERROR, "none of the worker's disks is mounted");
+      throw new TrivetException(
+          SqlState.IO_ERROR, "none of the worker's data directories has its recorded disk");
     }
     Collections.rotate(targets, rotation.getAndIncrement());
     while (true) {

@@ -71,11 +71,6 @@ final class SectionCopier {
   }
 
   private void writeFiles(long loadId, List<SectionSource> sources, boolean isRewrite) {
-    // A worker is its own source only in a rewrite, or if its damaged copy may be needed.
-    boolean isRefill =
-        !store.listRetainedFiles(loadId).isEmpty()
-            && sources.stream()
-                .noneMatch(source -> source.nodeIds().contains(replicas.getNodeId()));
     for (List<CopiedSection> sections :
         Groups.cutByWeight(
             readIndexes(loadId, sources), CopiedSection::bytes, sizing.getDataFileBytes())) {
@@ -85,11 +80,7 @@ final class SectionCopier {
           Math.min(bytes, sizing.getColumnBufferBytes() + fetchedBytes),
           () ->
               store.writeFile(
-                  loadId,
-                  isRefill,
-                  isRewrite,
-                  account,
-                  file -> writeSections(sections, fetchedBytes, file)));
+                  loadId, isRewrite, account, file -> writeSections(sections, fetchedBytes, file)));
     }
   }
 

@@ -2,7 +2,6 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
-import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.StorageMessages.LoadInventory;
 import dev.trivet.storage.StorageMessages.SectionSummary;
@@ -252,26 +251,20 @@ final class SectionStore {
    * more than once if a disk fails.
    */
   void writeFile(long loadId, IoAccount account, Consumer<SectionFileWriter> contents) {
-    writeFile(loadId, false, false, account, contents);
+    writeFile(loadId, false, account, contents);
   }
 
   /**
    * Like the other {@code writeFile}.
    *
-   * @param isRefill whether the file restores sections that other workers have intact, so that it
-   *     may use a disk which has lost its files
    * @param isRewrite whether a section that was deleted meanwhile stays deleted
    */
   void writeFile(
-      long loadId,
-      boolean isRefill,
-      boolean isRewrite,
-      IoAccount account,
-      Consumer<SectionFileWriter> contents) {
+      long loadId, boolean isRewrite, IoAccount account, Consumer<SectionFileWriter> contents) {
+
     List<Section> sections =
         disks.writeWithFailover(
-            usableDisks -> {
-              List<Disk> targets = isRefill ? usableDisks : excludeEmptiedDisks(usableDisks);
+            targets -> {
               long fileId = lastFileId.incrementAndGet();
               IntFunction<StripedFileWriter> createWriter =
                   stripeBytes ->
@@ -291,34 +284,6 @@ final class SectionStore {
       unusedFiles = removeUnusedFiles(loadId, load);
     }
     unusedFiles.forEach(StripedFile::delete);
-  }
-
-  /**
-   * A directory that lacks its part of a retained file may be the mount point of an absent disk,
-   * which will hide what is written now. Returns the other {@code candidates}, if there are any.
-   */
-  private synchronized List<Disk> excludeEmptiedDisks(List<Disk> candidates) {
-    List<StripedFile> partialFiles = new ArrayList<>();
-    for (LoadFiles load : loads.values()) {
-      for (long fileId : load.retainedFileIds) {
-        StripedFile file = Objects.requireNonNull(load.files.get(fileId));
-        if (file.parts().size() < file.partCount() && !settledFileIds.contains(fileId)) {
-          partialFiles.add(file);
-        }
-      }
-    }
-    // A short file never had a part on every disk, so older files add disks to those of the newest.
-    // One that shares no disk with them may be a remnant of a refill below the mount point.
-    partialFiles.sort(Comparator.comparingLong(StripedFile::fileId).reversed());
-    Set<Disk> presentDisks = new HashSet<>();
-    for (StripedFile file : partialFiles) {
-      if (presentDisks.isEmpty()
-          || file.parts().values().stream().anyMatch(presentDisks::contains)) {
-        presentDisks.addAll(file.parts().values());
-      }
-    }
-    List<Disk> remaining = candidates.stream().filter(presentDisks::contains).toList();
-    return remaining.isEmpty() ? candidates : remaining;
   }
 
   /** Describes those of {@code buckets} that have a section. */

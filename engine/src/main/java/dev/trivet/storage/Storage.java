@@ -19,7 +19,6 @@ import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StorageMessages.DeleteLoads;
 import dev.trivet.storage.StorageMessages.DeleteSections;
 import dev.trivet.storage.StorageMessages.DiscardStagedRows;
-import dev.trivet.storage.StorageMessages.FindUnknownValue;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.ListInventory;
 import dev.trivet.storage.StorageMessages.ListLegacyLoads;
@@ -35,7 +34,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -137,9 +135,6 @@ public final class Storage implements AutoCloseable {
         ListLegacyLoads.class,
         request ->
             legacyLoads.createPage(historyFile.getHistory().clusterId(), request.firstLoadId()));
-    transport.register(
-        FindUnknownValue.class,
-        new SketchComparison(transport.getNodeId(), scanResources, loadAccount)::hasUnknownValue);
     transport.registerAction(PreserveLegacyLoads.class, legacyLoads::preserveLoads);
     transport.register(BeginRound.class, this::beginRound);
     transport.register(ConfirmLoad.class, this::confirmLoad);
@@ -189,9 +184,13 @@ public final class Storage implements AutoCloseable {
         .toList();
   }
 
-  /** Keeps new data files and staged rows off the disks that satisfy {@code isAbsent}. */
-  public void setAbsenceCheck(Predicate<Disk> isAbsent) {
-    diskSet.setAbsenceCheck(isAbsent);
+  /** Keeps new data files and staged rows off the disks that {@code check} refuses. */
+  public void setDiskCheck(DiskCheck check) {
+    diskSet.setDiskCheck(check);
+  }
+
+  public static boolean hasDataFiles(Disk disk) {
+    return !disk.list(StripedFile.DIRECTORY).isEmpty();
   }
 
   public RoundFence getRoundFence() {

@@ -118,14 +118,6 @@ public final class StorageMessages {
   public record LegacyInventory(
       Map<Long, LegacyLoad> loads, Map<Long, Map<Integer, Integer>> ownChecksums) {}
 
-  /**
-   * Returns whether the first rows in {@code buckets} of the table's only load have a value that
-   * the sketch of its column has never seen.
-   */
-  public record FindUnknownValue(
-      TableVersion table, List<Integer> buckets, List<DistinctCount> sketches)
-      implements Request<Boolean> {}
-
   /** The sections of a load, and the range of each stored column whose page bounds show one. */
   public record LegacyLoad(List<SectionSummary> sections, Map<Integer, Domain> ranges) {}
 

@@ -89,7 +89,7 @@ final class StripedFileWriter implements AutoCloseable {
     }
   }
 
-  /** Makes the contents and the final names durable. */
+  /** Makes the contents and the final names durable, on the recorded disks. */
   void commit() {
     IntStream.range(0, disks.size())
         .filter(part -> partBuffers[part].getSize() > 0)
@@ -105,6 +105,7 @@ final class StripedFileWriter implements AutoCloseable {
                       disk.rename(getTemporaryName(part), file.getPartName(part));
                       disk.syncDirectory(StripedFile.DIRECTORY);
                     }));
+    file.parts().values().forEach(diskSet::checkFileSystem);
     isCommitted = true;
   }
 

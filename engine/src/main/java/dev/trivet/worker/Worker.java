@@ -8,8 +8,9 @@ import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
+import dev.trivet.node.DiskGuard;
+import dev.trivet.node.FileSystemId;
 import dev.trivet.node.MembershipAgent;
-import dev.trivet.node.MountGuard;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.GetWorkerUsage;
@@ -22,6 +23,7 @@ import dev.trivet.storage.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A running worker: stores buckets and runs fragments. Several can share one JVM. */
@@ -33,7 +35,8 @@ public final class Worker implements AutoCloseable {
   private final Storage storage;
   private final FragmentService fragments;
 
-  private Worker(Node node, @Nullable NodeRates fixedRates, Path mountTableFile) {
+  private Worker(
+      Node node, @Nullable NodeRates fixedRates, Function<Path, String> readFileSystemId) {
     this.node = node;
     NodeConfig config = node.getConfig();
     Transport transport = node.getTransport();
@@ -55,8 +58,8 @@ public final class Worker implements AutoCloseable {
                 cache,
                 cpu,
                 /* needsAdmission= */ true));
-    MountGuard mountGuard = new MountGuard(node, mountTableFile);
-    storage.setAbsenceCheck(mountGuard::isDiskAbsent);
+    DiskGuard diskGuard = node.addService(new DiskGuard(node, readFileSystemId));
+    storage.setDiskCheck(diskGuard);
     ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
     fragments =
         node.addService(
@@ -81,15 +84,14 @@ public final class Worker implements AutoCloseable {
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(
         new MembershipAgent(
-            node, rates, storage.getHistoryFile(), mountGuard, storage.getRoundFence(), exchanges));
+            node, rates, storage.getHistoryFile(), diskGuard, storage.getRoundFence(), exchanges));
   }
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */
   public static void main(String[] arguments) {
     NodeProcess.runNode(
         arguments,
-        config ->
-            start(config, null, MountGuard.SYSTEM_MOUNT_TABLE, OomKillMonitor::startMonitor).node);
+        config -> start(config, null, FileSystemId::readId, OomKillMonitor::startMonitor).node);
   }
 
   /**
@@ -98,19 +100,21 @@ public final class Worker implements AutoCloseable {
    * @param fixedRates rates to report in place of a calibration, or null to measure them
    */
   public static Worker start(NodeConfig config, @Nullable NodeRates fixedRates) {
-    return start(config, fixedRates, MountGuard.SYSTEM_MOUNT_TABLE);
+    return start(config, fixedRates, FileSystemId::readId);
   }
 
-  /** Like the other {@code start}, with {@code mountTableFile} in place of the system's table. */
+  /**
+   * Like the other {@code start}, with {@code readFileSystemId} in place of {@link FileSystemId}.
+   */
   public static Worker start(
-      NodeConfig config, @Nullable NodeRates fixedRates, Path mountTableFile) {
-    return start(config, fixedRates, mountTableFile, _ -> {});
+      NodeConfig config, @Nullable NodeRates fixedRates, Function<Path, String> readFileSystemId) {
+    return start(config, fixedRates, readFileSystemId, _ -> {});
   }
 
   private static Worker start(
       NodeConfig config,
       @Nullable NodeRates fixedRates,
-      Path mountTableFile,
+      Function<Path, String> readFileSystemId,
       Consumer<Node> startProcessServices) {
     if (config.coordinatorOptions() != null) {
       throw new TrivetException(
@@ -122,7 +126,7 @@ public final class Worker implements AutoCloseable {
         config,
         node -> {
           startProcessServices.accept(node);
-          return new Worker(node, fixedRates, mountTableFile);
+          return new Worker(node, fixedRates, readFileSystemId);
         });
   }
 

@@ -145,20 +145,6 @@ class DiskFailureTest {
   }
 
   @Test
-  void loadsAvoidTheOnlyDiskWithoutAPartOfAnIncompleteFile() throws IOException {
-    List<Disk> disks = cluster.getNode("a").disks();
-    cluster.stopNode("a");
-    for (int index = 0; index < disks.size(); index++) {
-      Path loadsDirectory =
-          Files.createDirectories(disks.get(index).getRoot().resolve(StripedFile.DIRECTORY));
-      Files.write(loadsDirectory.resolve("9-%d-0of3.data".formatted(index)), new byte[100]);
-    }
-    cluster.startNode("a", 3);
-    loadRows(10_000);
-    assertThat(cluster.getNode("a").disks().getLast().list(StripedFile.DIRECTORY)).isEmpty();
-  }
-
-  @Test
   void anIntactDirectoryEndsTheSearchForAnotherBucket() {
     loadRows(200_000);
     StripedFile file = new FileRecovery(cluster.getNode("a").disks()).findFiles().iterator().next();

@@ -7,6 +7,7 @@ import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
+import dev.trivet.coordinator.maintenance.DiskRecordService;
 import dev.trivet.coordinator.maintenance.LeaderIsolationMonitor;
 import dev.trivet.coordinator.maintenance.LeaderLinkMonitor;
 import dev.trivet.coordinator.maintenance.LegacyDirectoryVerifier;
@@ -54,9 +55,7 @@ public final class Coordinator implements AutoCloseable {
     Transport transport = node.getTransport();
     String adminPassword = Node.readPassword(options.adminPasswordFile());
     membership =
-        node.addService(
-                new MembershipService(
-                    transport, node.getDisks().getFirst(), config.timing(), options.workerCount()))
+        node.addService(new MembershipService(transport, config.timing(), options.workerCount()))
             .getMembership();
     stalls =
         node.addService(new StallDetector(transport, membership, config.timing().failureTimeout()));
@@ -71,6 +70,7 @@ public final class Coordinator implements AutoCloseable {
     rollbackGuard = node.addService(new RollbackGuard(node, catalog, membership));
     node.addService(new LeaderIsolationMonitor(node, catalog, membership));
     node.addService(new LeaderLinkMonitor(node, catalog, membership));
+    DiskRecordService.registerHandlers(transport, catalog);
     node.addService(new LegacyDirectoryVerifier(node, catalog, membership));
     FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);
     transactions = new Transactions(catalog, membership, diagnoser, transport, node.getClock());

@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       LoadCommand.class,
       NodeCommand.CoordinatorCommand.class,
       NodeCommand.WorkerCommand.class,
+      FormatCommand.class,
       DeclareGoneCommand.class,
       BenchmarkCommand.class,
     })

@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,7 @@ final class ClusterStarter {
   private static final Duration CATALOG_COPY_TIMEOUT = Duration.ofSeconds(45);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final Duration DISK_POLL_INTERVAL = Duration.ofSeconds(5);
   private static final int MAX_BASE_PORT = 65_536 - ClusterLayout.PORT_COUNT;
 
   private ClusterStarter() {}
@@ -70,6 +72,9 @@ final class ClusterStarter {
         LocalCluster.stopNodes(new ClusterLayout(directory, previous).createNodes());
       }
       directory.createMissingSecrets();
+      if (previous == null || !Objects.equals(previous.localHost(), settings.localHost())) {
+        DiskFormatter.formatWorkers(new ClusterLayout(directory, settings).createNodes());
+      }
       directory.writeSettings(settings);
       return startMissingNodes(new LocalCluster(directory));
     } catch (IOException e) {
@@ -85,14 +90,21 @@ final class ClusterStarter {
     awaitReady(cluster, catchUpTimeout, _ -> true);
   }
 
-  /** Waits only for SQL, and for the nodes whose id {@code isAwaited}. */
+  /** Waits only for SQL, and for the nodes whose id {@code isAwaited} and that have a disk. */
   static void awaitReady(
       LocalCluster cluster, Duration catchUpTimeout, Predicate<String> isAwaited) {
     Clock clock = Clock.getSystemClock();
     long startNanos = clock.getNanoTime();
     long lastNotUpNanos = startNanos;
+    long lastDiskPollNanos = startNanos;
+    List<String> disklessIds = List.of();
     while (true) {
-      StatusReport status = cluster.getStatus().selectNodes(isAwaited);
+      StatusReport awaited = cluster.getStatus().selectNodes(isAwaited);
+      if (clock.getNanoTime() - lastDiskPollNanos > DISK_POLL_INTERVAL.toNanos()) {
+        disklessIds = findDisklessWorkers(cluster, awaited);
+        lastDiskPollNanos = clock.getNanoTime();
+      }
+      StatusReport status = awaited.selectNodes(Predicate.not(disklessIds::contains));
       long readyCount = status.countNodes(NodeState.READY);
       if (readyCount + status.countNodes(NodeState.CATCHING_UP) < status.nodes().size()) {
         lastNotUpNanos = clock.getNanoTime();
@@ -107,6 +119,13 @@ final class ClusterStarter {
       if (problem == null) {
         return;
       }
+      if (!disklessIds.isEmpty()
+          && clock.getNanoTime() - lastNotUpNanos > catchUpTimeout.toNanos()
+          && catchUpTimeout.compareTo(START_TIMEOUT) < 0) {
+        // A failed start would stop the nodes, which continue by themselves after the mount.
+        LOG.warn("The nodes run, but workers {} have no disk, and {}", disklessIds, problem);
+        return;
+      }
       if (clock.getNanoTime() - startNanos > START_TIMEOUT.toNanos()) {
         throw new TrivetException(
             SqlState.CANNOT_CONNECT_NOW,
@@ -118,6 +137,18 @@ final class ClusterStarter {
         status.nodes().forEach(ClusterStarter::checkNotForeign);
       }
     }
+  }
+
+  private static List<String> findDisklessWorkers(LocalCluster cluster, StatusReport status) {
+    List<ClusterNode> unreachable =
+        status.nodes().stream()
+            .filter(node -> node.state() == NodeState.UNREACHABLE && node.sqlPort() == null)
+            .map(node -> cluster.getNode(node.nodeId()))
+            .toList();
+    return cluster.getDiskStatuses(unreachable).entrySet().stream()
+        .filter(reply -> !reply.getValue().hasUsableDisk())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private static ClusterSettings chooseSettings(
@@ -190,6 +221,10 @@ final class ClusterStarter {
         awaitListening(cluster, missing);
       } else {
         awaitReady(cluster, CATCH_UP_TIMEOUT);
+        cluster
+            .getDiskStatuses(cluster.getWorkers())
+            .values()
+            .forEach(status -> status.refusals().forEach(LOG::warn));
       }
       cluster.checkOwnProcesses();
       return cluster;

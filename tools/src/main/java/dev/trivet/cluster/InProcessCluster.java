@@ -6,7 +6,7 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.io.NodeRates;
-import dev.trivet.node.MountGuard;
+import dev.trivet.node.FileSystemId;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
@@ -38,6 +38,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,7 @@ public final class InProcessCluster implements AutoCloseable {
   private final Map<String, Worker> workers = new ConcurrentSkipListMap<>();
   private final Map<String, Coordinator> coordinators = new ConcurrentSkipListMap<>();
   private final Map<String, NetworkFault> faults = new ConcurrentSkipListMap<>();
-  private Path mountTableFile = MountGuard.SYSTEM_MOUNT_TABLE;
+  private volatile Function<Path, String> readFileSystemId = FileSystemId::readId;
 
   private volatile int workerCount;
 
@@ -182,16 +183,18 @@ public final class InProcessCluster implements AutoCloseable {
     return DriverManager.getConnection(getJdbcUrl(List.of(coordinatorId)));
   }
 
-  /** Has the workers that start from now on read their mount points from {@code file}. */
-  synchronized void setMountTableFile(Path file) {
-    mountTableFile = file;
+  /** Replaces the function by which all workers identify the file system of a data directory. */
+  void setFileSystemIdReader(Function<Path, String> reader) {
+    readFileSystemId = reader;
   }
 
   /** Starts a stopped node, and returns without waiting for it to catch up. */
   public synchronized void startNode(String nodeId) {
     NodeConfig config = getConfig(nodeId);
     if (config.coordinatorOptions() == null) {
-      workers.put(nodeId, Worker.start(config, getNominalRates(config), mountTableFile));
+      workers.put(
+          nodeId,
+          Worker.start(config, getNominalRates(config), root -> readFileSystemId.apply(root)));
     } else {
       coordinators.put(nodeId, Coordinator.start(config));
     }

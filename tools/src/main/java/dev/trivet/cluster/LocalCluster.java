@@ -9,6 +9,7 @@ import dev.trivet.io.NetworkFault;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
+import dev.trivet.node.DiskMessages;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.NodeMessages;
@@ -212,6 +213,11 @@ public final class LocalCluster implements AutoCloseable {
             node ->
                 node.findProcess().flatMap(process -> process.info().totalCpuDuration()).stream())
         .reduce(Duration.ZERO, Duration::plus);
+  }
+
+  /** Returns, by node id, the status of the disks of those {@code workers} that answer. */
+  Map<String, DiskMessages.DiskStatus> getDiskStatuses(List<ClusterNode> workers) {
+    return callRunningNodes(workers, _ -> new DiskMessages.GetDiskStatus(), STATUS_TIMEOUT);
   }
 
   /** Returns the I/O counters of the nodes that answer. */

@@ -28,6 +28,7 @@ public final class LocalResizer {
         List<ClusterNode> workers = cluster.getWorkers();
         List<String> nodeIds =
             workers.stream().skip(workers.size() - count).map(ClusterNode::getNodeId).toList();
+        DiskFormatter.formatWorkers(nodeIds.stream().map(cluster::getNode).toList());
         nodeIds.forEach(cluster::startNode);
         ClusterStarter.awaitReady(cluster, ClusterStarter.START_TIMEOUT, nodeIds::contains);
         ResizeClient client = new ResizeClient(cluster.getUrl());

@@ -1,41 +1,32 @@
 package dev.trivet.cluster;
 
-import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Disk;
-import dev.trivet.io.Futures;
-import dev.trivet.pgwire.SqlClient;
-import dev.trivet.storage.StorageMessages.ListInventory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The last data directories of two workers are mount points in an injected mount table. */
-class AbsentDiskTest extends LoadFixture {
-  private static final List<String> WORKER_IDS = List.of("worker-0", "worker-1");
-
+/** Disks that the catalog has recorded are absent, emptied, copied or replaced. */
+class AbsentDiskTest extends MountFixture {
   @Test
   void loadAvoidsWorkersWhoseOnlyDisksAreAbsent() throws IOException {
-    startWithMountedDisks(InProcessOptions.ofWorkers(4).withDiskCounts(1, 1, 1, 1));
+    startWithMountedDisks(1, 1, 1, 1);
     commitLoad(0);
     stopWorkers();
-    unmountDisks();
+    mountFileSystems(PARENT);
     // In the second start, the directories have the files of the first.
     startWorkers();
     stopWorkers();
     startWorkers();
-
     commitLoad(1);
     assertThat(listDataFiles()).isEmpty();
 
-    mountDisks();
+    mountFileSystems(DISK);
     for (String workerId : WORKER_IDS) {
       InProcessCluster.waitUntil(
           workerId + " requests its restart",
@@ -49,10 +40,11 @@ class AbsentDiskTest extends LoadFixture {
 
   @Test
   void reloadAfterAClusterRestartAvoidsAbsentDisksUntilTheyAreMounted() throws Exception {
-    startWithMountedDisks(InProcessOptions.ofWorkers(2).withDiskCounts(2, 2));
+    startWithMountedDisks(2, 2);
     commitLoad(0);
     cluster.getNodeIds().forEach(cluster::killNode);
-    unmountDisks();
+    List<String> oldFiles = listDataFiles();
+    mountFileSystems(PARENT);
     cluster.getCoordinatorIds().forEach(cluster::startNode);
     startWorkers();
     executeSql("TRUNCATE t");
@@ -61,138 +53,88 @@ class AbsentDiskTest extends LoadFixture {
         () ->
             WORKER_IDS.stream()
                 .allMatch(id -> cluster.getNode(id).getDisks().getFirst().list("loads").isEmpty()));
-
-    executeSql("INSERT INTO t SELECT * FROM generate_series(0, 99999)");
+    insertRows();
     commitLoad(100);
     assertThat(listDataFiles()).isEmpty();
 
-    writeMountTable(listMountPoints());
+    mountFileSystems(DISK);
     InProcessCluster.waitUntil(
         "a load uses a mounted disk",
         () -> {
           commitLoad(101);
-          return !listDataFiles().isEmpty();
+          return !oldFiles.containsAll(listDataFiles());
         });
   }
 
   @Test
+  void sealFailsOnDisksThatWereUnmountedDuringTheLoad() throws IOException {
+    startWithMountedDisks(1, 1);
+    commitLoad(0);
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      Load load = transaction.beginLoad(tableId, null);
+      var summary = writeRows(COORDINATOR, load, 1);
+      mountFileSystems(PARENT);
+      assertThatThrownBy(
+              () -> {
+                load.finish(summary);
+                transaction.commit();
+              })
+          .hasMessageContaining("recorded");
+    }
+    assertThat(listDataFiles()).isEmpty();
+
+    mountFileSystems(DISK);
+    InProcessCluster.waitUntil(
+        "both disks are accepted",
+        () -> WORKER_IDS.stream().allMatch(id -> getDiskStatus(id).hasUsableDisk()));
+    assertLoads(0);
+  }
+
+  @Test
   void emptyDiskAtTheSameMountPointCatchesUp() throws IOException {
-    startWithMountedDisks(InProcessOptions.ofWorkers(2).withDiskCounts(1, 1));
+    startWithMountedDisks(1, 1);
     commitLoad(0);
     stopWorkers();
-    Path mountPoint = listMountPoints().getFirst();
-    Files.move(mountPoint, mountPoint.resolveSibling("unmounted"));
+    new Disk(directory).deleteDirectory("worker-0/" + DISK);
+    mountFileSystems(DISK);
     startWorkers();
     waitForExactlyTwoCopies();
   }
 
   @Test
-  void directoriesThatWereCopiedToTheParentFileSystemAreUsed() throws IOException {
-    startWithMountedDisks(InProcessOptions.ofWorkers(2).withDiskCounts(1, 1));
+  void replacedDiskCatchesUpOnceItIsFormatted() throws IOException {
+    startWithMountedDisks(1, 1);
     commitLoad(0);
     stopWorkers();
-    writeMountTable(List.of());
+    Path mountPoint = listMountPoints().getFirst();
+    mountFileSystem(mountPoint, "replacement");
     startWorkers();
-    commitLoad(1);
-    assertLoads(0, 1);
+    assertThat(getDiskStatus("worker-0").refusals().getFirst())
+        .contains(mountPoint.toString(), "replacement", DISK, "trivet format");
+
+    DiskFormatter.formatDirectory(mountPoint);
+    cluster.waitUntilReady();
+    waitForExactlyTwoCopies();
   }
 
   @Test
-  void loadAvoidsABindMountOfAnEmptyMountPoint() throws IOException {
-    startWithMountedDisks(InProcessOptions.ofWorkers(4).withDiskCounts(1, 1, 1, 1));
+  void directoriesThatWereCopiedToAnotherFileSystemSupersedeTheirOriginals() throws IOException {
+    startWithMountedDisks(1, 1);
     commitLoad(0);
     stopWorkers();
-    Path tableFile = directory.resolve("mountinfo");
-    String bindMounts = Files.readString(tableFile).replaceAll("8:0 / (/\\S)", "8:0 /mnt/disk $1");
-    unmountDisks();
-    Files.writeString(tableFile, bindMounts);
+    for (Path mountPoint : listMountPoints()) {
+      copyDirectory(mountPoint.resolveSibling(DISK), mountPoint.resolveSibling(PARENT));
+    }
+    mountFileSystems(PARENT);
     startWorkers();
     commitLoad(1);
+    assertLoads(0, 1);
 
-    assertBugShows(750, "Expecting empty", () -> assertThat(listDataFiles()).isEmpty());
-  }
-
-  private void startWithMountedDisks(InProcessOptions options) throws IOException {
-    cluster = InProcessCluster.start(directory.resolve("with space"), options);
-    tableId = createTable(COORDINATOR, "t");
     stopWorkers();
-    writeMountTable(listMountPoints());
+    mountFileSystems(DISK);
     startWorkers();
-    cluster.waitUntilReady();
-  }
-
-  private void stopWorkers() {
-    WORKER_IDS.forEach(cluster::killNode);
     InProcessCluster.waitUntil(
-        "both workers are down",
-        () -> WORKER_IDS.stream().noneMatch(getMembership().getAdmittedIds()::contains));
-  }
-
-  private void startWorkers() {
-    WORKER_IDS.forEach(cluster::startNode);
-    for (String workerId : WORKER_IDS) {
-      InProcessCluster.waitUntil(
-          workerId + " is admitted or has no usable disk",
-          () -> getMembership().getAdmittedIds().contains(workerId) || getFreeBytes(workerId) == 0);
-    }
-  }
-
-  private Membership getMembership() {
-    return cluster.getCoordinator(COORDINATOR).getMembership();
-  }
-
-  private long getFreeBytes(String workerId) {
-    return Futures.await(
-            cluster.getNode(workerId).getTransport().call(workerId, new ListInventory()))
-        .freeBytes();
-  }
-
-  private void unmountDisks() throws IOException {
-    for (Path mountPoint : listMountPoints()) {
-      Files.move(mountPoint, mountPoint.resolveSibling("unmounted"));
-    }
-    writeMountTable(List.of());
-  }
-
-  private void mountDisks() throws IOException {
-    for (Path mountPoint : listMountPoints()) {
-      // Only the data files, because a running worker would create a missing root again.
-      Files.move(
-          mountPoint.resolveSibling("unmounted").resolve("loads"),
-          mountPoint.resolve("loads"),
-          StandardCopyOption.ATOMIC_MOVE);
-    }
-    writeMountTable(listMountPoints());
-  }
-
-  private void writeMountTable(List<Path> mountPoints) throws IOException {
-    StringBuilder text = new StringBuilder();
-    for (Path mountPoint : Stream.concat(Stream.of(Path.of("/")), mountPoints.stream()).toList()) {
-      String field = mountPoint.toRealPath().toString().replace(" ", "\\040");
-      text.append("2 1 8:0 / ").append(field).append(" rw - ext4 /dev/sda rw\n");
-    }
-    cluster.setMountTableFile(
-        Files.move(
-            Files.writeString(directory.resolve("mountinfo.tmp"), text),
-            directory.resolve("mountinfo"),
-            StandardCopyOption.ATOMIC_MOVE));
-  }
-
-  private List<Path> listMountPoints() {
-    return WORKER_IDS.stream()
-        .map(id -> cluster.getConfig(id).dataDirectories().getLast())
-        .toList();
-  }
-
-  private List<String> listDataFiles() {
-    return listMountPoints().stream()
-        .flatMap(root -> new Disk(root).list("loads").stream())
-        .toList();
-  }
-
-  private void executeSql(String sql) throws SQLException {
-    try (SqlClient client = new SqlClient(cluster.connect())) {
-      client.execute(sql);
-    }
+        "the originals are refused",
+        () -> WORKER_IDS.stream().noneMatch(id -> getDiskStatus(id).hasUsableDisk()));
   }
 }

@@ -2,27 +2,21 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.benchmark.Jdbc;
-import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.Table;
+import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFault;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Request;
+import dev.trivet.node.DiskMessages.GetDiskStatus;
 import dev.trivet.storage.CatalogHistory;
-import dev.trivet.storage.ColumnStatistics;
-import dev.trivet.storage.StorageMessages.FindUnknownValue;
 import dev.trivet.storage.StorageMessages.LegacyPage;
 import dev.trivet.storage.StorageMessages.ListLegacyLoads;
 import dev.trivet.storage.StorageMessages.PreserveLegacyLoads;
 import dev.trivet.storage.StorageMessages.RecordHistory;
-import dev.trivet.storage.TableVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -99,35 +93,22 @@ class LegacyDirectoryTest extends LoadFixture {
   }
 
   @Test
-  void sketchesRevealOtherValuesOfEqualSizeAndRange() throws Exception {
-    startCluster(1, 2);
-    for (String value : List.of("'%s'", "md5('%s' || i)")) {
-      try (Connection connection = cluster.connect()) {
-        for (String name : List.of("east", "west")) {
-          Jdbc.execute(connection, "DROP TABLE IF EXISTS " + name);
-          Jdbc.execute(
-              connection,
-              "CREATE TABLE %s AS SELECT i, %s AS code FROM generate_series(1, 5000) g(i)"
-                  .formatted(name, value.formatted(name)));
-        }
-      }
-      assertThat(hasUnknownValue("east", "east")).isFalse();
-      assertThat(hasUnknownValue("east", "west")).isTrue();
+  void workerWhoseReplicaIsDownIsAdmittedOnceItsFilesAreDeclared() throws Exception {
+    startCluster(OPTIONS);
+    for (String nodeId : cluster.getNodeIds()) {
+      cluster.killNode(nodeId);
+      eraseDisks(nodeId);
+      copyDirectory(STORED_CLUSTER.resolve(nodeId), directory.resolve(nodeId));
     }
-  }
+    restartNode(COORDINATOR);
+    cluster.startNode(WORKER);
+    Membership membership = cluster.getCoordinator(COORDINATOR).getMembership();
+    InProcessCluster.waitUntil(
+        "the worker has connected", () -> !membership.getUnidentifiedWorkers().isEmpty());
+    assertThat(callWorker(new GetDiskStatus()).isDataDeclared()).isFalse();
 
-  private boolean hasUnknownValue(String storedName, String sketchedName) {
-    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
-      Map<String, Table> tables = snapshot.getState().tables();
-      TableVersion stored = snapshot.getTableVersion(tables.get(storedName).id());
-      return callWorker(
-          new FindUnknownValue(
-              stored,
-              stored.loads().getFirst().buckets().stream().boxed().toList(),
-              tables.get(sketchedName).statistics().columns().stream()
-                  .map(ColumnStatistics::distinct)
-                  .toList()));
-    }
+    cluster.getConfig(WORKER).dataDirectories().forEach(DiskFormatter::formatDirectory);
+    InProcessCluster.waitUntil("the worker is up", () -> membership.isUp(WORKER));
   }
 
   private <R> R callWorker(Request<R> request) {

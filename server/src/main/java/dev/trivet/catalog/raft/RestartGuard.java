@@ -8,11 +8,6 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
-import java.nio.file.attribute.FileOwnerAttributeView;
-import java.nio.file.attribute.UserPrincipal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -96,19 +91,9 @@ public final class RestartGuard {
    * of this disk held is then lost.
    */
   public static void declareGone(Disk disk, String nodeId) {
-    try {
-      // The coordinator must be able to find and delete the file, whichever user runs this.
-      UserPrincipal owner = Files.getOwner(disk.getRoot());
-      disk.replaceFile(GONE_FILE_PREFIX + nodeId, new byte[0], new IoAccount());
-      Files.getFileAttributeView(
-              disk.getRoot().resolve(GONE_FILE_PREFIX),
-              FileOwnerAttributeView.class,
-              LinkOption.NOFOLLOW_LINKS)
-          .setOwner(owner);
-    } catch (IOException e) {
-      throw new TrivetException(
-          SqlState.IO_ERROR, "cannot write the declaration in " + disk.getRoot() + ": " + e, e);
-    }
+    disk.replaceFile(GONE_FILE_PREFIX + nodeId, new byte[0], new IoAccount());
+    // The coordinator must be able to find and delete the file, whichever user runs this.
+    disk.copyRootOwner(GONE_FILE_PREFIX);
   }
 
   /** Asks the peers that have not answered yet. One thread calls it until the floor is known. */

@@ -10,6 +10,8 @@ import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
+import dev.trivet.node.DiskMessages.DiskStatus;
+import dev.trivet.node.DiskMessages.GetDiskStatus;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.NodeState;
@@ -27,16 +29,19 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Admits the workers whose data files name no cluster, after a {@link LegacyLoadComparison}. */
 public final class LegacyDirectoryVerifier implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LegacyDirectoryVerifier.class);
   private static final int MAX_DEFERRED_CHECK_COUNT = 5;
 
   private final Transport transport;
   private final Catalog catalog;
   private final Membership membership;
   private final Duration timeout;
-  private final LegacyValueChecks valueChecks;
+  private final Set<WorkerDescription> reportedWorkers = new HashSet<>();
   private final PeriodicTask checks;
   private long incompleteCheckCount;
 
@@ -46,7 +51,6 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
     this.membership = membership;
     transport = node.getTransport();
     timeout = node.getConfig().timing().failureTimeout();
-    valueChecks = new LegacyValueChecks(transport);
     checks =
         new PeriodicTask(
             "legacy-directories",
@@ -76,24 +80,25 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
     snapshot.close();
     CatalogState state = snapshot.getState();
     Map<String, LegacyInventory> inventories = fetchInventories(state.history().clusterId());
-    LegacyLoadComparison comparison = new LegacyLoadComparison(state, inventories, Set.of());
+    LegacyLoadComparison comparison =
+        new LegacyLoadComparison(state, inventories, fetchDeclaredIds(workers));
     // Workers that start together are compared with each other before any is admitted.
     if (!comparison.hasAllMembers() && ++incompleteCheckCount <= MAX_DEFERRED_CHECK_COUNT) {
       return;
     }
-    Map<String, CompletableFuture<Boolean>> pending =
-        valueChecks.startChecks(state, workers, comparison);
-    Futures.awaitQuietly(pending.values(), timeout);
-    Map<String, Boolean> results = Futures.getResults(pending);
-    Set<String> contradictedIds =
-        results.entrySet().stream()
-            .filter(Map.Entry::getValue)
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet());
-    LegacyLoadComparison checked = new LegacyLoadComparison(state, inventories, contradictedIds);
-    workers.stream()
-        .filter(worker -> results.containsKey(worker.address().nodeId()))
-        .forEach(worker -> applyVerdict(worker, checked, state));
+    workers.forEach(worker -> applyVerdict(worker, comparison, state));
+  }
+
+  private Set<String> fetchDeclaredIds(List<WorkerDescription> workers) {
+    Map<String, CompletableFuture<DiskStatus>> replies =
+        transport.callAll(
+            workers.stream().map(worker -> worker.address().nodeId()).toList(),
+            new GetDiskStatus());
+    Futures.awaitQuietly(replies.values(), timeout);
+    return Futures.getResults(replies).entrySet().stream()
+        .filter(reply -> reply.getValue().isDataDeclared())
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   private void applyVerdict(
@@ -113,6 +118,10 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
           transport.call(nodeId, request).thenRun(() -> membership.identifyWorker(worker, false));
     } else if (verdict != Verdict.UNDECIDED) {
       membership.identifyWorker(worker, verdict == Verdict.FOREIGN);
+    } else if (reportedWorkers.add(worker)) {
+      LOG.warn(
+          "worker {} is not admitted until the other holders of its loads run, because its data files name no cluster; \"trivet format --keep-data\" declares that they are this cluster's",
+          nodeId);
     }
   }
 

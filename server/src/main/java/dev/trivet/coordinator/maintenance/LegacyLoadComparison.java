@@ -50,6 +50,7 @@ final class LegacyLoadComparison {
   private final Map<Long, StoredLoad> liveLoads;
   private final Map<Long, List<ColumnStatistics>> columnsByLoadId = new HashMap<>();
   private final Set<String> nodeIds;
+  private final Set<String> declaredIds;
   private final Map<SectionId, List<Replica>> replicas = new HashMap<>();
 
   /** By node id, the workers that have another checksum for one of its sections. */
@@ -63,9 +64,12 @@ final class LegacyLoadComparison {
   private final Map<Long, LoadRecord.State> recordedLoads = new HashMap<>();
   private final Set<String> unexplainedNodeIds = new HashSet<>();
 
-  /** {@code contradictedIds} are the workers that store values which the catalog has never seen. */
+  /**
+   * {@code declaredIds} are the workers whose files the operator has declared to be this cluster's.
+   */
   LegacyLoadComparison(
-      CatalogState state, Map<String, LegacyInventory> inventories, Set<String> contradictedIds) {
+      CatalogState state, Map<String, LegacyInventory> inventories, Set<String> declaredIds) {
+    this.declaredIds = declaredIds;
     this.state = state;
     Stream.concat(state.loadHistory().stream(), state.runningLoads().values().stream())
         .forEach(load -> recordedLoads.put(load.loadId(), load.state()));
@@ -78,12 +82,7 @@ final class LegacyLoadComparison {
     nodeIds = inventories.keySet();
     inventories.forEach(this::addInventory);
     inventories.forEach(
-        (nodeId, inventory) ->
-            catalogVerdicts.put(
-                nodeId,
-                contradictedIds.contains(nodeId)
-                    ? Verdict.FOREIGN
-                    : compareWithCatalog(nodeId, inventory)));
+        (nodeId, inventory) -> catalogVerdicts.put(nodeId, compareWithCatalog(nodeId, inventory)));
   }
 
   /**
@@ -92,18 +91,6 @@ final class LegacyLoadComparison {
    */
   boolean hasUnexplainedLoad(String nodeId) {
     return unexplainedNodeIds.contains(nodeId);
-  }
-
-  /**
-   * Returns, by the id of a live load, the worker's buckets of which no other has an equal copy.
-   */
-  Map<Long, List<Integer>> findUnconfirmedBuckets(String nodeId) {
-    return replicas.keySet().stream()
-        .filter(id -> liveLoads.containsKey(id.loadId) && countEqualCopies(nodeId, id) == 1)
-        .sorted(Comparator.comparingInt(SectionId::bucket))
-        .collect(
-            Collectors.groupingBy(
-                SectionId::loadId, Collectors.mapping(SectionId::bucket, Collectors.toList())));
   }
 
   /** Two workers that differ are both foreign unless the catalog contradicts one of them. */
@@ -176,7 +163,8 @@ final class LegacyLoadComparison {
     if (state.placement() == null || verdicts.contains(Verdict.FOREIGN)) {
       return Verdict.FOREIGN;
     }
-    if (verdicts.equals(Set.of(Verdict.UNDECIDED)) && !hasAllMembers()) {
+    boolean lacksSections = verdicts.equals(Set.of(Verdict.UNDECIDED)) && !hasAllMembers();
+    if (!declaredIds.contains(nodeId) && (lacksSections || needsAbsentReplica(nodeId, inventory))) {
       return Verdict.UNDECIDED;
     }
     Set<Long> loadIds = inventory.loads().keySet();
@@ -185,6 +173,27 @@ final class LegacyLoadComparison {
       return Verdict.ADMISSIBLE;
     }
     return compareUnusedLoads(nodeId, inventory.loads(), !verdicts.isEmpty());
+  }
+
+  /** Returns whether only a member that has not answered can confirm one of the sections. */
+  private boolean needsAbsentReplica(String nodeId, LegacyInventory inventory) {
+    Placement placement = Objects.requireNonNull(state.placement());
+    return inventory.loads().entrySet().stream()
+        .flatMap(load -> streamUnconfirmedHolders(nodeId, load.getKey(), load.getValue()))
+        .anyMatch(holderId -> !nodeIds.contains(holderId) && placement.isMember(holderId));
+  }
+
+  /** Returns the holders of the live sections for which no other worker has the same checksum. */
+  private Stream<String> streamUnconfirmedHolders(String nodeId, long loadId, LegacyLoad stored) {
+    StoredLoad load = liveLoads.get(loadId);
+    if (load == null) {
+      return Stream.empty();
+    }
+    return stored.sections().stream()
+        .map(SectionSummary::bucket)
+        .filter(bucket -> !ownChecksums.getOrDefault(loadId, Map.of()).containsKey(bucket))
+        .filter(bucket -> countEqualCopies(nodeId, new SectionId(loadId, bucket)) == 1)
+        .flatMap(bucket -> state.getReplicaMap(load).getReplicas(bucket).stream());
   }
 
   private Verdict compareUnusedLoads(

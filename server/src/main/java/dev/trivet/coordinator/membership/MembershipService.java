@@ -1,7 +1,6 @@
 package dev.trivet.coordinator.membership;
 
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Sizing;
@@ -9,7 +8,6 @@ import dev.trivet.io.Transport;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
-import dev.trivet.node.NodeMessages.CheckMounts;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.MeasureRates;
 import dev.trivet.node.NodeMessages.Ping;
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Drives the {@link HeartbeatMonitor}, and admits workers: addresses, mounts, calibration. */
+/** Drives the {@link HeartbeatMonitor}, and admits workers: addresses and calibration. */
 public final class MembershipService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
   private static final Duration CALIBRATION_TIMEOUT = Duration.ofSeconds(60);
@@ -44,7 +42,6 @@ public final class MembershipService implements AutoCloseable {
   private final NodeConfig.Timing timing;
   private final int workerCount;
   private final HeartbeatMonitor monitor;
-  private final WorkerMountsFile mountsFile;
   private final PeriodicTask ticks;
   private final PeriodicTask admissions;
   private final Set<WorkerDescription> calibrating = ConcurrentHashMap.newKeySet();
@@ -54,12 +51,10 @@ public final class MembershipService implements AutoCloseable {
   private volatile boolean closed;
 
   /** Starts accepting heartbeats from a cluster of {@code workerCount} workers. */
-  public MembershipService(
-      Transport transport, Disk disk, NodeConfig.Timing timing, int workerCount) {
+  public MembershipService(Transport transport, NodeConfig.Timing timing, int workerCount) {
     this.transport = transport;
     this.timing = timing;
     this.workerCount = workerCount;
-    mountsFile = new WorkerMountsFile(disk);
     ticks = new PeriodicTask("failure-detector", timing.heartbeatInterval(), this::advanceTick);
     admissions = new PeriodicTask("admission", timing.heartbeatInterval(), this::admitWorkers);
     monitor =
@@ -156,12 +151,7 @@ public final class MembershipService implements AutoCloseable {
     String nodeId = worker.address().nodeId();
     WorkerDescription peer = workers.get((workers.indexOf(worker) + 1) % workers.size());
     CompletableFuture<NodeRates> rates =
-        transport
-            .call(nodeId, new CheckMounts(mountsFile.getMounts(nodeId)))
-            .thenAcceptAsync(
-                mounts -> mountsFile.recordMounts(nodeId, mounts), Thread::startVirtualThread)
-            .thenCompose(
-                _ -> transport.call(nodeId, new CalibrateWorker(peer.address().nodeId(), repeat)));
+        transport.call(nodeId, new CalibrateWorker(peer.address().nodeId(), repeat));
     return rates
         .orTimeout(CALIBRATION_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .whenComplete((_, error) -> logFailure(worker, error))

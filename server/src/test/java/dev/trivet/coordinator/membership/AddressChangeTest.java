@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Transport;
@@ -12,13 +11,11 @@ import dev.trivet.io.TransportConfig;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig.Timing;
 import dev.trivet.node.NodeMessages.CalibrateWorker;
-import dev.trivet.node.NodeMessages.CheckMounts;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.node.NodeMessages.SetAddresses;
 import dev.trivet.node.NodeMessages.WorkerDescription;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -26,7 +23,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class AddressChangeTest {
@@ -39,14 +35,11 @@ class AddressChangeTest {
 
   /** The repetitions override a previous address that another coordinator sends late. */
   @Test
-  void changedAddressIsSentRepeatedly(@TempDir Path directory) throws InterruptedException {
+  void changedAddressIsSentRepeatedly() throws InterruptedException {
     coordinator.register(Ping.class, _ -> true);
     try (var _ =
         new MembershipService(
-            coordinator,
-            new Disk(directory),
-            new Timing(INTERVAL, TIMEOUT, INTERVAL, TIMEOUT, TIMEOUT),
-            1)) {
+            coordinator, new Timing(INTERVAL, TIMEOUT, INTERVAL, TIMEOUT, TIMEOUT), 1)) {
       registerWorker(original).take();
       original.close();
       BlockingQueue<SetAddresses> requests = registerWorker(replacement);
@@ -62,7 +55,6 @@ class AddressChangeTest {
   private BlockingQueue<SetAddresses> registerWorker(Transport worker) {
     BlockingQueue<SetAddresses> requests = new LinkedBlockingQueue<>();
     worker.registerAction(SetAddresses.class, requests::add);
-    worker.register(CheckMounts.class, CheckMounts::recorded);
     worker.register(CalibrateWorker.class, _ -> new NodeRates(List.of(), 0, 0));
     worker.setAddress("coordinator", coordinator.getAddress());
     WorkerDescription description =

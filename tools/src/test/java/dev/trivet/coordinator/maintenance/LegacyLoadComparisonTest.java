@@ -9,7 +9,6 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.coordinator.maintenance.LegacyLoadComparison.Verdict;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.BucketSet;
 import dev.trivet.storage.CatalogHistory;
 import dev.trivet.storage.ColumnStatistics;
@@ -55,7 +54,6 @@ class LegacyLoadComparisonTest {
     LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
 
     assertThat(getVerdicts(Map.of("a", COMPLETE, "b", other))).containsOnly(Verdict.FOREIGN);
-    assertThat(getVerdicts(Map.of("a", COMPLETE))).startsWith(Verdict.ADMISSIBLE);
   }
 
   @Test
@@ -66,23 +64,19 @@ class LegacyLoadComparisonTest {
     assertThat(getVerdicts(Map.of("a", partial, "b", partial))).containsOnly(Verdict.ADMISSIBLE);
   }
 
-  /** The sketches contradict nothing, as when other rows combine the same values. */
   @Test
   void refusesOtherValuesOfEqualSizeWithoutAReplica() {
     LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
-
-    ExpectedFailure.assertBugShows(
-        84,
-        "ADMISSIBLE",
-        () -> assertThat(getVerdicts(Map.of("b", other))).doesNotContain(Verdict.ADMISSIBLE));
+    assertThat(getVerdicts(Map.of("b", other))).doesNotContain(Verdict.ADMISSIBLE);
   }
 
   @Test
-  void refusesOnlyTheReplicaThatHasAnUnknownValue() {
-    LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
-
-    assertThat(getVerdicts(Map.of("a", COMPLETE, "b", other), List.of(LOAD_ID), Set.of("b")))
-        .containsExactly(Verdict.ADMISSIBLE, Verdict.FOREIGN);
+  void admitsDeclaredFilesWithoutAReplicaUnlessTheyContradictTheCatalog() {
+    assertThat(getVerdicts(Map.of("a", COMPLETE), List.of(LOAD_ID), Set.of("a")))
+        .startsWith(Verdict.ADMISSIBLE);
+    LegacyInventory other = createInventory(20, FIRST, createSection(1, 9, 100, 9));
+    assertThat(getVerdicts(Map.of("a", other), List.of(LOAD_ID), Set.of("a")))
+        .startsWith(Verdict.FOREIGN);
   }
 
   @ParameterizedTest
@@ -140,7 +134,7 @@ class LegacyLoadComparisonTest {
   }
 
   private static List<Verdict> getVerdicts(
-      Map<String, LegacyInventory> inventories, List<Long> loadIds, Set<String> contradictedIds) {
+      Map<String, LegacyInventory> inventories, List<Long> loadIds, Set<String> declaredIds) {
     TableLayout layout =
         TableLayout.of(
             List.of(new TableLayout.ColumnLayout("id", DataType.BIGINT, true)),
@@ -178,7 +172,7 @@ class LegacyLoadComparisonTest {
             RemovalState.NONE,
             Map.of());
     return placement.getNodeIds().stream()
-        .map(new LegacyLoadComparison(state, inventories, contradictedIds)::getVerdict)
+        .map(new LegacyLoadComparison(state, inventories, declaredIds)::getVerdict)
         .toList();
   }
 

@@ -1,0 +1,291 @@
+package dev.trivet.node;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Disk;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Transport;
+import dev.trivet.node.DiskMessages.DiskStatus;
+import dev.trivet.node.DiskMessages.GetDiskStatus;
+import dev.trivet.node.DiskMessages.GetKnownDisks;
+import dev.trivet.node.DiskMessages.KnownDisks;
+import dev.trivet.node.DiskMessages.PutDiskRecords;
+import dev.trivet.storage.DiskCheck;
+import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.storage.StorageMessages.LoadInventory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps table data out of a data directory whose disk is absent, where a later mount would hide it.
+ * It compares each {@link DirectoryState} with the catalog's {@link DiskRecord}, and has the
+ * catalog record a new disk before that stores anything. Reads need no check.
+ */
+public final class DiskGuard implements DiskCheck, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskGuard.class);
+
+  /** Exceeds an election of the catalog's leader. */
+  private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Both maps are by the root of a disk. */
+  private record Verdicts(Map<Path, DiskRecord> accepted, Map<Path, String> refusals) {}
+
+  private record CatalogReply(String coordinatorId, KnownDisks known) {}
+
+  private final Node node;
+  private final Transport transport;
+  private final Function<Path, String> readFileSystemId;
+  private final Duration callTimeout;
+  private final Map<Disk, DirectoryState> initialStates;
+  private final boolean startedEmpty;
+  private final PeriodicTask checks;
+  private final CompletableFuture<Void> firstRecord = new CompletableFuture<>();
+  private final AtomicBoolean isCheckDue = new AtomicBoolean(true);
+  private volatile Verdicts verdicts = new Verdicts(Map.of(), Map.of());
+  private volatile Runnable changeListener = () -> {};
+  private volatile boolean isClusterConfirmed;
+
+  /** {@code readFileSystemId} is {@link FileSystemId#readId}, except in tests. */
+  public DiskGuard(Node node, Function<Path, String> readFileSystemId) {
+    this.node = node;
+    this.readFileSystemId = readFileSystemId;
+    transport = node.getTransport();
+    NodeConfig config = node.getConfig();
+    callTimeout = config.timing().failureTimeout();
+    initialStates = readStates(new HashMap<>());
+    startedEmpty = initialStates.values().stream().allMatch(DirectoryState::isEmpty);
+    checks = new PeriodicTask("disk-check", config.timing().heartbeatInterval(), this::pollDisks);
+    transport.register(GetDiskStatus.class, _ -> getStatus());
+    transport.addDisconnectListener(
+        (nodeId, _) -> {
+          // A coordinator may return with a restored catalog.
+          if (config.getCoordinatorIds().contains(nodeId)) {
+            isCheckDue.set(true);
+          }
+        });
+  }
+
+  @Override
+  public void awaitRecord() {
+    if (!isRecorded()) {
+      checks.trigger();
+      if (!Futures.awaitQuietly(List.of(firstRecord), RECORD_TIMEOUT)) {
+        throw new TrivetException(
+            SqlState.IO_ERROR,
+            "the catalog has not recorded the disks of worker " + transport.getNodeId());
+      }
+    }
+  }
+
+  @Override
+  public boolean isRefused(Disk disk) {
+    return verdicts.refusals.containsKey(disk.getRoot());
+  }
+
+  @Override
+  public void checkFileSystem(Disk disk) {
+    if (!isOnAcceptedFileSystem(disk)) {
+      checks.trigger();
+      throw new TrivetException(
+          SqlState.IO_ERROR,
+          "data directory %s is no longer on its recorded file system".formatted(disk.getRoot()));
+    }
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+  }
+
+  /** Runs {@code listener} after {@link #hasUsableDisk} or {@link #isRecorded} has changed. */
+  void startChecks(Runnable listener) {
+    changeListener = listener;
+    var _ = firstRecord.thenRun(listener);
+    checks.start();
+  }
+
+  /** Until this call the directories may be another cluster's, whose ids must not be recorded. */
+  void confirmCluster() {
+    isClusterConfirmed = true;
+    triggerCheck();
+  }
+
+  void triggerCheck() {
+    checks.trigger();
+  }
+
+  /** A directory with contents counts before its check, so that admission needs no quorum. */
+  boolean hasUsableDisk() {
+    Verdicts current = verdicts;
+    return !current.accepted.isEmpty() || (current.refusals.isEmpty() && !startedEmpty);
+  }
+
+  boolean isRecorded() {
+    return firstRecord.isDone();
+  }
+
+  private DiskStatus getStatus() {
+    return new DiskStatus(
+        verdicts.refusals.size() < node.getDisks().size(),
+        readStates(new HashMap<>()).values().stream()
+            .allMatch(state -> state.hasId() || !state.hasDataFiles()),
+        verdicts.refusals.values().stream().sorted().toList());
+  }
+
+  private void pollDisks() {
+    if ((isClusterConfirmed || startedEmpty)
+        && (isCheckDue.getAndSet(false)
+            || !isRecorded()
+            || !node.getDisks().stream().allMatch(this::isOnAcceptedFileSystem))) {
+      try {
+        compareWithCatalog();
+      } catch (TrivetException e) {
+        // The heartbeats report an unreachable coordinator.
+        LOG.debug("the check of the disks will be repeated: {}", e.getMessage());
+        isCheckDue.set(true);
+      }
+    }
+  }
+
+  private boolean isOnAcceptedFileSystem(Disk disk) {
+    DiskRecord accepted = verdicts.accepted.get(disk.getRoot());
+    try {
+      return accepted != null
+          && accepted.fileSystemId().equals(readFileSystemId.apply(disk.getRoot()));
+    } catch (TrivetException _) {
+      return false;
+    }
+  }
+
+  private void compareWithCatalog() {
+    Verdicts next = new Verdicts(new HashMap<>(), new HashMap<>());
+    Map<Disk, DirectoryState> states = readStates(next.refusals);
+    if (!hasUsableDisk()
+        && initialStates.keySet().stream()
+            .anyMatch(disk -> hasNewContents(disk, states.get(disk)))) {
+      // The worker has read none of its stored state, such as its cluster id.
+      node.getRestartRequest().complete(null);
+      return;
+    }
+    CatalogReply reply = fetchKnownDisks(states.values());
+    states.forEach((disk, state) -> addVerdict(disk, state, reply.known, next));
+    List<DiskRecord> records = listRecords(next, reply.known);
+    if (reply.known.isInitialized() && !records.equals(reply.known.records())) {
+      Futures.await(
+          transport.call(reply.coordinatorId, new PutDiskRecords(transport.getNodeId(), records)),
+          callTimeout);
+    }
+    if (!next.equals(verdicts)) {
+      next.refusals.values().forEach(LOG::error);
+      LOG.info("table data is stored on {}", next.accepted.values());
+      verdicts = next;
+      changeListener.run();
+    }
+    if (reply.known.isInitialized()) {
+      firstRecord.complete(null);
+    }
+  }
+
+  /** {@code state} is null if the disk is unreadable, as when it names an unknown cluster. */
+  private boolean hasNewContents(Disk disk, @Nullable DirectoryState state) {
+    String initialId = Objects.requireNonNull(initialStates.get(disk)).observed().fileSystemId();
+    return (state == null || !state.isEmpty())
+        && !initialId.equals(readFileSystemId.apply(disk.getRoot()));
+  }
+
+  /** Adds the unreadable directories to {@code refusals}, and returns the states of the others. */
+  private Map<Disk, DirectoryState> readStates(Map<Path, String> refusals) {
+    Map<Disk, DirectoryState> states = new HashMap<>();
+    for (Disk disk : node.getDisks()) {
+      try {
+        states.put(disk, DirectoryState.readState(disk, readFileSystemId));
+      } catch (TrivetException e) {
+        refusals.put(disk.getRoot(), formatRefusal(disk, e.getMessage()));
+      }
+    }
+    return states;
+  }
+
+  /** Asks all coordinators and returns the first reply, so that a frozen one causes no delay. */
+  private CatalogReply fetchKnownDisks(Collection<DirectoryState> states) {
+    List<LoadInventory> loads =
+        states.stream().anyMatch(state -> state.isFromEarlierRelease() && !state.hasDataFiles())
+            ? Futures.await(transport.call(transport.getNodeId(), new ListInventory())).loads()
+            : null;
+    Map<String, CompletableFuture<KnownDisks>> calls =
+        transport.callAll(
+            node.getConfig().getCoordinatorIds(), new GetKnownDisks(transport.getNodeId(), loads));
+    CompletableFuture<CatalogReply> firstReply = new CompletableFuture<>();
+    List<CompletableFuture<?>> replies = new ArrayList<>();
+    calls.forEach(
+        (id, call) ->
+            replies.add(
+                call.thenAccept(known -> firstReply.complete(new CatalogReply(id, known)))));
+    var _ =
+        CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+            .handle((_, error) -> error != null && firstReply.completeExceptionally(error));
+    try {
+      return Futures.await(firstReply, callTimeout);
+    } finally {
+      calls.values().forEach(call -> call.cancel(true));
+    }
+  }
+
+  private static void addVerdict(Disk disk, DirectoryState state, KnownDisks known, Verdicts next) {
+    DiskRecord observed = state.observed();
+    long diskId = state.chooseId(known).orElse(DiskIdFile.NO_ID);
+    if (diskId == DiskIdFile.NO_ID) {
+      String cause =
+          known
+              .findRecord(observed.directory())
+              .map(recorded -> "its disk is recorded on " + recorded.fileSystemId())
+              .orElse("it is empty and has no recorded disk");
+      next.refusals.put(
+          disk.getRoot(),
+          formatRefusal(
+              disk,
+              "it is on file system %s, but %s. Mount its disk, or declare a new one with \"trivet format\""
+                  .formatted(observed.fileSystemId(), cause)));
+      return;
+    }
+    if (diskId != observed.diskId()) {
+      try {
+        DiskIdFile.writeId(disk, diskId);
+      } catch (TrivetException e) {
+        // A full disk is recognized by its file system until a later check stores the id.
+        LOG.warn("could not store the disk id: {}", e.getMessage());
+      }
+    }
+    next.accepted.put(
+        disk.getRoot(), new DiskRecord(observed.directory(), diskId, observed.fileSystemId()));
+  }
+
+  /** A configured directory that is refused, or that could not be opened, keeps its record. */
+  private List<DiskRecord> listRecords(Verdicts next, KnownDisks known) {
+    return node.getConfig().dataDirectories().stream()
+        .map(directory -> directory.toAbsolutePath().normalize())
+        .map(
+            root ->
+                Optional.ofNullable(next.accepted.get(root))
+                    .or(() -> known.findRecord(root.toString())))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static String formatRefusal(Disk disk, String cause) {
+    return "data directory %s stores no table data: %s".formatted(disk.getRoot(), cause);
+  }
+}
