@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +33,7 @@ final class CatalogEditor {
   private final long version;
   private final long entryId;
   private final Map<String, Table> tables;
-  private final Map<String, View> views;
-  private final Map<String, User> users;
+  private final ObjectEditor objects;
   private final Map<Long, ReplicaMap> replicaMaps;
   private final Map<Long, LoadRecord> runningLoads;
   private final List<LoadRecord> loadHistory;
@@ -56,9 +54,8 @@ final class CatalogEditor {
     history = state.history().withEntry(idOffset, version);
     foreignNodeIds = state.foreignNodeIds();
     placement = state.placement();
-    tables = new HashMap<>(state.tables());
-    views = new TreeMap<>(state.views());
-    users = new HashMap<>(state.users());
+    objects = new ObjectEditor(state);
+    tables = objects.tables();
     replicaMaps = new HashMap<>(state.replicaMaps());
     runningLoads = new HashMap<>(state.runningLoads());
     loadHistory = new ArrayList<>(state.loadHistory());
@@ -99,14 +96,14 @@ final class CatalogEditor {
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
       case Change.Require require -> require.preconditions().forEach(this::addPrecondition);
-      case Change.CreateTable create -> createTable(create);
-      case Change.DropTable drop ->
-          dropRelation(getTable(tables, drop.tableId()).name(), drop.cascade());
+      case Change.CreateTable create -> objects.createTable(create);
+      case Change.DropTable drop -> dropTable(getTable(tables, drop.tableId()), drop.cascade());
       case Change.TruncateTable truncate -> truncateTable(getTable(tables, truncate.tableId()));
-      case Change.CreateView create -> createView(create.view(), create.replace());
-      case Change.DropView drop -> dropView(drop.name(), drop.cascade());
-      case Change.PutUser put -> putUser(put.user(), put.replace());
-      case Change.DropUser drop -> dropUser(drop.name());
+      case Change.CreateView create -> objects.createView(create.view(), create.replace());
+      case Change.DropView drop -> objects.dropView(drop.name(), drop.cascade());
+      case Change.PutUser put -> objects.putUser(put.user(), put.replace());
+      case Change.DropUser drop -> objects.dropUser(drop.name());
+      case Change.EditObjects edit -> edit.edits().forEach(objects::applyEdit);
       case Change.BeginLoad begin -> runningLoads.put(entryId, begin.load().withId(entryId));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
       case Change.SkipLoad skip -> skippedLabel = skip.label();
@@ -148,8 +145,9 @@ final class CatalogEditor {
         foreignNodeIds,
         placement,
         Map.copyOf(tables),
-        Map.copyOf(views),
-        Map.copyOf(users),
+        Map.copyOf(objects.views()),
+        Map.copyOf(objects.users()),
+        objects.database(),
         Map.copyOf(replicaMaps),
         Map.copyOf(runningLoads),
         List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
@@ -239,7 +237,7 @@ final class CatalogEditor {
   private void initializeCatalog(Change.Initialize initialize) {
     if (placement == null) {
       placement = initialize.placement();
-      users.put(initialize.admin().name(), initialize.admin());
+      objects.addAdministrator(initialize.admin());
     }
   }
 
@@ -262,9 +260,9 @@ final class CatalogEditor {
     }
   }
 
-  private void createTable(Change.CreateTable create) {
-    requireUnusedName(create.name());
-    putTable(Table.createEmpty(create.tableId(), create.name(), create.layout()));
+  private void dropTable(Table table, boolean cascade) {
+    objects.dropRelation(table, cascade);
+    hasDeletedRows |= !table.loads().isEmpty();
   }
 
   private void truncateTable(Table table) {
@@ -275,94 +273,6 @@ final class CatalogEditor {
             .withLoads(List.of(), table.statistics().scaleRows(0))
             .withDeletionLoads(List.of())
             .withRowsVersion(hasRows ? version : table.rowsVersion()));
-  }
-
-  private void createView(View view, boolean replace) {
-    if (!replace || !views.containsKey(view.name())) {
-      requireUnusedName(view.name());
-    }
-    for (String dependency : view.dependencies()) {
-      if (!tables.containsKey(dependency) && !views.containsKey(dependency)) {
-        throw new TrivetException(
-            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(dependency));
-      }
-      if (dependsOn(dependency, view.name())) {
-        throw new TrivetException(
-            SqlState.INVALID_TABLE_DEFINITION,
-            "view \"%s\" would depend on itself".formatted(view.name()));
-      }
-    }
-    views.put(view.name(), view);
-  }
-
-  private boolean dependsOn(String reader, String source) {
-    View view = views.get(reader);
-    return reader.equals(source)
-        || (view != null
-            && view.dependencies().stream().anyMatch(input -> dependsOn(input, source)));
-  }
-
-  private void dropView(String name, boolean cascade) {
-    if (!views.containsKey(name)) {
-      throw new TrivetException(
-          SqlState.UNDEFINED_TABLE, "view \"%s\" does not exist".formatted(name));
-    }
-    dropRelation(name, cascade);
-  }
-
-  private void dropRelation(String name, boolean cascade) {
-    for (View view : List.copyOf(views.values())) {
-      if (view.dependencies().contains(name)) {
-        if (!cascade) {
-          throw new TrivetException(
-              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-              "cannot drop \"%s\" because view \"%s\" depends on it".formatted(name, view.name()));
-        }
-        dropRelation(view.name(), true);
-      }
-    }
-    Table dropped = tables.remove(name);
-    hasDeletedRows |= dropped != null && !dropped.loads().isEmpty();
-    views.remove(name);
-  }
-
-  private void requireUnusedName(String name) {
-    if (tables.containsKey(name) || views.containsKey(name)) {
-      throw new TrivetException(
-          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
-    }
-  }
-
-  private void putUser(User user, boolean replace) {
-    if (replace) {
-      requireUser(user.name());
-    } else if (users.containsKey(user.name())) {
-      throw new TrivetException(
-          SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(user.name()));
-    }
-    users.put(user.name(), user);
-    requireSuperuser();
-  }
-
-  private void dropUser(String name) {
-    requireUser(name);
-    users.remove(name);
-    requireSuperuser();
-  }
-
-  private void requireUser(String name) {
-    if (!users.containsKey(name)) {
-      throw new TrivetException(
-          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
-    }
-  }
-
-  private void requireSuperuser() {
-    if (users.values().stream().noneMatch(user -> user.superuser() && !user.noLogin())) {
-      throw new TrivetException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "at least one superuser must remain able to log in");
-    }
   }
 
   private void abortLoad(long loadId) {
@@ -432,7 +342,7 @@ final class CatalogEditor {
 
   /** To a transaction that has read {@code newName}, these are other rows. */
   private void renameTable(Table table, String newName) {
-    requireUnusedName(newName);
+    objects.requireUnusedName(newName);
     tables.remove(table.name());
     putTable(table.withDefinition(newName, table.layout()).withRowsVersion(version));
   }

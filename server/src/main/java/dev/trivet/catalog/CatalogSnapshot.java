@@ -45,15 +45,23 @@ public final class CatalogSnapshot implements AutoCloseable {
             .map(StoredLoad::replicaMapId)
             .distinct()
             .collect(Collectors.toMap(id -> id, id -> ReplicaMap.of(id, placement.replicas())));
+    Map<String, Table> tablesByName =
+        tables.stream().collect(Collectors.toMap(Table::name, Function.identity()));
+    Map<String, View> viewsByName =
+        views.stream().collect(Collectors.toMap(View::name, Function.identity()));
     CatalogState state =
         new CatalogState(
             0,
             CatalogHistory.EMPTY,
             List.of(),
             placement,
-            tables.stream().collect(Collectors.toMap(Table::name, Function.identity())),
-            views.stream().collect(Collectors.toMap(View::name, Function.identity())),
+            tablesByName,
+            views.stream()
+                .collect(
+                    Collectors.toMap(
+                        View::name, view -> view.resolveDependencies(tablesByName, viewsByName))),
             Map.of(),
+            Database.INITIAL,
             replicaMaps,
             Map.of(),
             List.of(),

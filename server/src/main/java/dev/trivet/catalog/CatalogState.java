@@ -38,6 +38,7 @@ public record CatalogState(
     Map<String, Table> tables,
     Map<String, View> views,
     Map<String, User> users,
+    Database database,
     Map<Long, ReplicaMap> replicaMaps,
     Map<Long, LoadRecord> runningLoads,
     List<LoadRecord> loadHistory,
@@ -45,7 +46,8 @@ public record CatalogState(
     Change.@Nullable ConfirmRemoval lastRemoval,
     boolean lacksSingleRecord,
     RemovalState removals,
-    Map<String, List<DiskRecord>> disksByNode) {
+    Map<String, List<DiskRecord>> disksByNode)
+    implements CatalogObjects {
   public static final CatalogState EMPTY =
       new CatalogState(
           0,
@@ -55,6 +57,7 @@ public record CatalogState(
           Map.of(),
           Map.of(),
           Map.of(),
+          Database.INITIAL,
           Map.of(),
           Map.of(),
           List.of(),
@@ -113,6 +116,15 @@ public record CatalogState(
         Objects.requireNonNullElseGet(
             history, () -> CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, version));
     foreignNodeIds = Objects.requireNonNullElse(foreignNodeIds, List.of());
+    // Snapshots of formats 1 to 5 have no database, and their views refer to names.
+    if (database == null) {
+      database = Database.INITIAL;
+      Map<String, View> resolved = new HashMap<>();
+      for (View view : views.values()) {
+        resolved.put(view.name(), view.resolveDependencies(tables, views));
+      }
+      views = Map.copyOf(resolved);
+    }
     // Snapshots of formats 1 to 4 have none.
     removals = Objects.requireNonNullElse(removals, RemovalState.NONE);
     // Snapshots of formats 1 to 5 have none.
@@ -194,6 +206,7 @@ public record CatalogState(
         allTables,
         otherViews,
         users,
+        database,
         allMaps,
         runningLoads,
         loadHistory,

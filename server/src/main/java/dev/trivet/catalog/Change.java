@@ -49,7 +49,17 @@ public sealed interface Change {
   /** Rejects the entry unless each precondition holds in the state before the entry. */
   record Require(List<Precondition> preconditions) implements Change {}
 
-  record CreateTable(long tableId, String name, TableLayout layout) implements Change {}
+  record CreateTable(long tableId, String name, TableLayout layout, ObjectProperties properties)
+      implements Change {
+    public CreateTable {
+      properties = Objects.requireNonNullElse(properties, ObjectProperties.LEGACY);
+    }
+
+    /** Creates the change as the formats before 6 stored it. */
+    public CreateTable(long tableId, String name, TableLayout layout) {
+      this(tableId, name, layout, ObjectProperties.LEGACY);
+    }
+  }
 
   record DropTable(long tableId, boolean cascade) implements Change {}
 
@@ -62,6 +72,8 @@ public sealed interface Change {
   record PutUser(User user, boolean replace) implements Change {}
 
   record DropUser(String name) implements Change {}
+
+  record EditObjects(List<ObjectEdit> edits) implements Change {}
 
   /** Registers a running load. Its id is the entry's, not that of {@code load}. */
   record BeginLoad(LoadRecord load) implements Change {}

@@ -40,7 +40,8 @@ final class ColumnEdits {
     oldIndexes.remove(/* index */ columnIndex);
     boolean isKey = layout.keyIndexes().contains(columnIndex);
     return selectColumns(
-        table,
+        table.withProperties(
+            table.properties().withComment(table.getColumnNames().get(columnIndex), null)),
         new TableLayout(
             List.copyOf(columns),
             isKey ? Distribution.RANDOM : layout.distribution(),
@@ -56,7 +57,13 @@ final class ColumnEdits {
     List<ColumnLayout> columns = new ArrayList<>(table.layout().columns());
     ColumnLayout column = columns.get(columnIndex);
     columns.set(columnIndex, new ColumnLayout(newName, column.type(), column.notNull()));
-    return table.withDefinition(table.name(), table.layout().withColumns(columns));
+    ObjectProperties properties = table.properties();
+    return table
+        .withDefinition(table.name(), table.layout().withColumns(columns))
+        .withProperties(
+            properties
+                .withComment(column.name(), null)
+                .withComment(newName, properties.columnComments().get(column.name())));
   }
 
   private static Table selectColumns(Table table, TableLayout layout, List<Integer> oldIndexes) {

@@ -97,7 +97,12 @@ public sealed interface Precondition {
 
     @Override
     public void checkState(CatalogState state) {
-      if (!equals(of(state, name))) {
+      SameRelation current = of(state, name);
+      boolean isSameView =
+          view == null
+              ? current.view == null
+              : current.view != null && view.hasSameDefinition(current.view);
+      if (!isSameView || !Objects.equals(tableId, current.tableId)) {
         throw createConflict(
             "another transaction has created, replaced or dropped relation \"%s\"", name);
       }
@@ -109,10 +114,9 @@ public sealed interface Precondition {
     public static NoNewDependents of(CatalogState state, String name) {
       return new NoNewDependents(
           name,
-          state.views().values().stream()
-              .filter(view -> view.dependencies().contains(name))
+          state.findRelation(ObjectIds.PUBLIC_SCHEMA, name).stream()
+              .flatMap(relation -> state.findDependents(relation.id()).stream())
               .map(View::name)
-              .sorted()
               .toList());
     }
 
@@ -144,11 +148,43 @@ public sealed interface Precondition {
     public void checkState(CatalogState state) {
       User user = state.users().get(name);
       if (user == null
-          || user.id() != id
+          || user.id() != ObjectIds.deriveId(id, ObjectKind.ROLE, name)
           || user.noLogin()
           || (superuser && !user.superuser())
           || (!readOnly && user.readOnly())) {
         throw createConflict("another transaction has revoked rights of role \"%s\"", name);
+      }
+    }
+  }
+
+  /** The role has the privilege on the object, unless the object was dropped. */
+  record RetainedPrivilege(long roleId, long objectId, Privilege privilege)
+      implements Precondition {
+    boolean holdsIn(CatalogState state) {
+      return state
+          .findObject(objectId)
+          .map(object -> RoleRights.of(state, roleId).hasPrivilege(object, privilege))
+          .orElse(true);
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      if (!holdsIn(state)) {
+        throw createConflict(
+            "another transaction has revoked rights on %s",
+            state.findObject(objectId).orElseThrow().formatName());
+      }
+    }
+  }
+
+  /** The object has this owner, unless it was dropped. */
+  record SameOwner(long objectId, long ownerId) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      CatalogObject object = state.findObject(objectId).orElse(null);
+      if (object != null && object.getOwnerId() != ownerId) {
+        throw createConflict(
+            "another transaction has changed the owner of %s", object.formatName());
       }
     }
   }

@@ -30,10 +30,14 @@ public record Table(
     List<StoredLoad> deletionLoads,
     TableStatistics statistics,
     long rowsVersion,
-    long alterationCount) {
+    long alterationCount,
+    ObjectProperties properties)
+    implements StoredRelation {
   public Table {
     // Snapshots of formats 1 to 3 have none.
     deletionLoads = Objects.requireNonNullElse(deletionLoads, List.of());
+    // Snapshots of formats 1 to 5 have none.
+    properties = Objects.requireNonNullElse(properties, ObjectProperties.LEGACY);
   }
 
   public static Table createEmpty(long id, String name, TableLayout layout) {
@@ -45,15 +49,40 @@ public record Table(
         List.of(),
         TableStatistics.createEmpty(layout.getTypes()),
         0,
-        0);
+        0,
+        ObjectProperties.LEGACY);
   }
 
+  @Override
+  public ObjectKind getKind() {
+    return ObjectKind.TABLE;
+  }
+
+  @Override
+  public Table withProperties(ObjectProperties newProperties) {
+    return new Table(
+        id,
+        name,
+        layout,
+        loads,
+        deletionLoads,
+        statistics,
+        rowsVersion,
+        alterationCount,
+        newProperties);
+  }
+
+  @Override
   public List<String> getColumnNames() {
     return layout.columns().stream().map(TableLayout.ColumnLayout::name).toList();
   }
 
   public long getRowCount() {
     return loads.stream().mapToLong(StoredLoad::getLiveRowCount).sum();
+  }
+
+  public long getStoredBytes() {
+    return streamStoredLoads().mapToLong(StoredLoad::storedBytes).sum();
   }
 
   /** Returns every load that has files: those of rows, and those of deletions. */
@@ -75,7 +104,8 @@ public record Table(
         deletionLoads,
         newStatistics,
         rowsVersion,
-        alterationCount);
+        alterationCount,
+        properties);
   }
 
   /** Returns this table with {@code mapper}, which keeps ids and rows, applied to every load. */
@@ -85,7 +115,8 @@ public record Table(
   }
 
   Table withRowsVersion(long version) {
-    return new Table(id, name, layout, loads, deletionLoads, statistics, version, alterationCount);
+    return new Table(
+        id, name, layout, loads, deletionLoads, statistics, version, alterationCount, properties);
   }
 
   /** Returns this table with those of {@code candidates} that its loads refer to. */
@@ -96,11 +127,20 @@ public record Table(
             .collect(Collectors.toSet());
     List<StoredLoad> used =
         candidates.stream().filter(load -> usedIds.contains(load.loadId())).toList();
-    return new Table(id, name, layout, loads, used, statistics, rowsVersion, alterationCount);
+    return new Table(
+        id, name, layout, loads, used, statistics, rowsVersion, alterationCount, properties);
   }
 
   Table withDefinition(String newName, TableLayout newLayout) {
     return new Table(
-        id, newName, newLayout, loads, deletionLoads, statistics, rowsVersion, alterationCount + 1);
+        id,
+        newName,
+        newLayout,
+        loads,
+        deletionLoads,
+        statistics,
+        rowsVersion,
+        alterationCount + 1,
+        properties);
   }
 }

@@ -1,27 +1,131 @@
 package dev.trivet.catalog;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * A role.
+ * A role, which is a user if it may log in.
  *
- * @param id tells the role from a dropped one of the same name. It is 0 for the first administrator
- *     and for the roles of stored formats 1 and 2.
+ * @param id tells the role from a dropped one of the same name
  * @param verifier the password in PostgreSQL's stored form, {@code
  *     SCRAM-SHA-256$iterations:salt$storedKey:serverKey}, or empty if there is none
+ * @param allTables whether READ ONLY or READ WRITE gives it every relation without a grant
+ * @param noInherit whether it needs SET ROLE to use the privileges of {@code memberships}
+ * @param memberships the roles of which it is a direct member
  */
 public record User(
-    String name, long id, String verifier, boolean superuser, boolean readOnly, boolean noLogin) {
-  public static User createAdministrator(String name, String verifier) {
-    return new User(name, 0, verifier, true, false, false);
+    String name,
+    long id,
+    String verifier,
+    boolean superuser,
+    boolean readOnly,
+    boolean noLogin,
+    boolean allTables,
+    boolean noInherit,
+    List<RoleGrant> memberships,
+    ObjectProperties properties)
+    implements CatalogObject {
+  private static final ObjectProperties INITIAL_PROPERTIES =
+      ObjectProperties.of(ObjectIds.NONE, ObjectIds.NONE);
+
+  /** Membership in {@code roleId}. With {@code adminOption} the member may grant and revoke it. */
+  public record RoleGrant(long roleId, boolean adminOption) {}
+
+  public User {
+    id = ObjectIds.deriveId(id, ObjectKind.ROLE, name);
+    // Before format 6 every role could read all tables, and every writer could drop them.
+    if (properties == null) {
+      properties = INITIAL_PROPERTIES;
+      allTables = true;
+      memberships = readOnly ? List.of() : List.of(new RoleGrant(ObjectIds.LEGACY_OWNER, false));
+    }
   }
 
-  /** Returns this role with only the rights that {@code other} has too. */
-  public User intersectRights(User other) {
+  /** Returns a role that has no privilege and cannot log in. */
+  public static User createRole(String name, long id) {
+    return new User(name, id, "", false, false, true, false, false, List.of(), INITIAL_PROPERTIES);
+  }
+
+  public static User createAdministrator(String name, String verifier) {
+    return createRole(name, ObjectIds.NONE).withLogin(verifier, false).withAttributes(true, false);
+  }
+
+  @Override
+  public ObjectKind getKind() {
+    return ObjectKind.ROLE;
+  }
+
+  @Override
+  public User withProperties(ObjectProperties newProperties) {
     return new User(
         name,
         id,
         verifier,
-        superuser && other.superuser,
-        readOnly || other.readOnly,
-        noLogin || other.noLogin);
+        superuser,
+        readOnly,
+        noLogin,
+        allTables,
+        noInherit,
+        memberships,
+        newProperties);
+  }
+
+  public User withLogin(String newVerifier, boolean newNoLogin) {
+    return new User(
+        name,
+        id,
+        newVerifier,
+        superuser,
+        readOnly,
+        newNoLogin,
+        allTables,
+        noInherit,
+        memberships,
+        properties);
+  }
+
+  public User withAttributes(boolean newSuperuser, boolean newNoInherit) {
+    return new User(
+        name,
+        id,
+        verifier,
+        newSuperuser,
+        readOnly,
+        noLogin,
+        allTables,
+        newNoInherit,
+        memberships,
+        properties);
+  }
+
+  public User withTableAccess(boolean newAllTables, boolean newReadOnly) {
+    return new User(
+        name,
+        id,
+        verifier,
+        superuser,
+        newReadOnly,
+        noLogin,
+        newAllTables,
+        noInherit,
+        memberships,
+        properties);
+  }
+
+  public Optional<RoleGrant> findMembership(long roleId) {
+    return memberships.stream().filter(grant -> grant.roleId == roleId).findAny();
+  }
+
+  /** Replaces the membership in {@code roleId}, or removes it if {@code replacement} is null. */
+  User withMembership(long roleId, @Nullable RoleGrant replacement) {
+    List<RoleGrant> grants =
+        Stream.concat(
+                memberships.stream().filter(grant -> grant.roleId != roleId),
+                Stream.ofNullable(replacement))
+            .toList();
+    return new User(
+        name, id, verifier, superuser, readOnly, noLogin, allTables, noInherit, grants, properties);
   }
 }

@@ -1,68 +1,165 @@
 package dev.trivet.catalog;
 
-import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A named query. Tables and views share one namespace.
+ * A named query. Its text keeps the names that it was written with, and {@code dependencyIds} says
+ * what they denote, so a rename changes no view.
  *
  * @param sql the text of the query
- * @param dependencies the names of the tables and views that the query reads
+ * @param dependencies the names by which {@code sql} refers to tables and views
+ * @param dependencyIds the id of each of {@code dependencies}
  * @param timeZone the identifier of the zone of its TIMESTAMPTZ literals; null for the reader's
- * @param visibleColumnCounts for each dependency that has gained columns since this view was
- *     defined, the number that it had then. The query sees only those, so its names and {@code *}
- *     keep their meaning.
+ * @param visibleColumnCounts for each of {@code dependencies} that has gained columns since this
+ *     view was defined, the number that it had then. The query sees only those, so its names and
+ *     {@code *} keep their meaning.
  */
 public record View(
+    long id,
     String name,
+    ObjectProperties properties,
     String sql,
     List<String> columnNames,
     List<String> dependencies,
+    List<Long> dependencyIds,
     @Nullable String timeZone,
-    Map<String, Integer> visibleColumnCounts) {
+    Map<String, Integer> visibleColumnCounts)
+    implements StoredRelation {
   public View {
-    // Stored formats 1 and 2 lack the field.
+    // Stored formats 1 and 2 lack this component, and those before 6 the other three.
     visibleColumnCounts = Objects.requireNonNullElse(visibleColumnCounts, Map.of());
+    id = ObjectIds.deriveId(id, ObjectKind.VIEW, name);
+    properties = Objects.requireNonNullElse(properties, ObjectProperties.LEGACY);
+    dependencyIds = Objects.requireNonNullElse(dependencyIds, List.of());
   }
 
+  /** Creates a view as catalog format 1 stored it. */
   public View(String name, String sql, List<String> columnNames, List<String> dependencies) {
-    this(name, sql, columnNames, dependencies, null, Map.of());
-  }
-
-  /** Returns this view such that it sees no column that {@code dependency} gains from now on. */
-  public View pinColumns(String dependency, int columnCount) {
-    Map<String, Integer> counts = new HashMap<>(visibleColumnCounts);
-    counts.putIfAbsent(dependency, columnCount);
-    return new View(name, sql, columnNames, dependencies, timeZone, counts);
-  }
-
-  public View withTimeZone(ZoneId zone) {
-    return new View(name, sql, columnNames, dependencies, zone.getId(), visibleColumnCounts);
-  }
-
-  /** Returns this view after {@code dependency} has lost a column that the view does not use. */
-  public View withoutColumn(String dependency, int columnIndex) {
-    Map<String, Integer> counts = new HashMap<>(visibleColumnCounts);
-    counts.computeIfPresent(dependency, (_, count) -> columnIndex < count ? count - 1 : count);
-    return new View(name, sql, columnNames, dependencies, timeZone, counts);
-  }
-
-  /** Returns this view with {@code newSql}, which names {@code dependency} as {@code newName}. */
-  public View renameDependency(String dependency, String newName, String newSql) {
-    UnaryOperator<String> rename = old -> old.equals(dependency) ? newName : old;
-    Map<String, Integer> counts = new HashMap<>();
-    visibleColumnCounts.forEach((old, count) -> counts.put(rename.apply(old), count));
-    return new View(
+    this(
+        ObjectIds.NONE,
         name,
+        ObjectProperties.LEGACY,
+        sql,
+        columnNames,
+        dependencies,
+        List.of(),
+        null,
+        Map.of());
+  }
+
+  @Override
+  public ObjectKind getKind() {
+    return ObjectKind.VIEW;
+  }
+
+  @Override
+  public List<String> getColumnNames() {
+    return columnNames;
+  }
+
+  @Override
+  public View withProperties(ObjectProperties newProperties) {
+    return new View(
+        id,
+        name,
+        newProperties,
+        sql,
+        columnNames,
+        dependencies,
+        dependencyIds,
+        timeZone,
+        visibleColumnCounts);
+  }
+
+  /** Returns the id of the relation that the text calls {@code writtenName}. */
+  public Optional<Long> findDependencyId(String writtenName) {
+    int index = dependencies.indexOf(writtenName);
+    return index < 0 ? Optional.empty() : Optional.of(dependencyIds.get(index));
+  }
+
+  /** Returns nothing if the query sees all columns of {@code relationId}. */
+  public Optional<Integer> findVisibleColumnCount(long relationId) {
+    return findWrittenName(relationId).map(visibleColumnCounts::get);
+  }
+
+  /** Returns this view such that it sees no column that {@code relationId} gains from now on. */
+  public View pinColumns(long relationId, int columnCount) {
+    Map<String, Integer> counts = new HashMap<>(visibleColumnCounts);
+    counts.putIfAbsent(findWrittenName(relationId).orElseThrow(), columnCount);
+    return withDependencies(dependencyIds, counts);
+  }
+
+  /** Returns this view after {@code relationId} has lost a column that the view does not use. */
+  public View withoutColumn(long relationId, int columnIndex) {
+    Map<String, Integer> counts = new HashMap<>(visibleColumnCounts);
+    counts.computeIfPresent(
+        findWrittenName(relationId).orElseThrow(),
+        (_, count) -> columnIndex < count ? count - 1 : count);
+    return withDependencies(dependencyIds, counts);
+  }
+
+  public View withText(String newSql) {
+    return new View(
+        id,
+        name,
+        properties,
         newSql,
         columnNames,
-        dependencies.stream().map(rename).sorted().toList(),
+        dependencies,
+        dependencyIds,
         timeZone,
-        counts);
+        visibleColumnCounts);
+  }
+
+  View withName(String newName) {
+    return new View(
+        id,
+        newName,
+        properties,
+        sql,
+        columnNames,
+        dependencies,
+        dependencyIds,
+        timeZone,
+        visibleColumnCounts);
+  }
+
+  /** A view of a format before 6 lacks them, and its {@code dependencies} are the current names. */
+  boolean lacksDependencyIds() {
+    return dependencyIds.size() < dependencies.size();
+  }
+
+  View resolveDependencies(Map<String, Table> tables, Map<String, View> views) {
+    return !lacksDependencyIds()
+        ? this
+        : withDependencies(
+            dependencies.stream()
+                .<StoredRelation>map(
+                    input -> tables.containsKey(input) ? tables.get(input) : views.get(input))
+                .map(input -> input == null ? ObjectIds.NONE : input.id())
+                .toList(),
+            visibleColumnCounts);
+  }
+
+  /** Returns whether {@code stored} is this view with the same query, whatever its properties. */
+  boolean hasSameDefinition(View stored) {
+    return withDependencies(
+            lacksDependencyIds() ? stored.dependencyIds : dependencyIds, visibleColumnCounts)
+        .withProperties(stored.properties)
+        .equals(stored);
+  }
+
+  private Optional<String> findWrittenName(long relationId) {
+    int index = dependencyIds.indexOf(relationId);
+    return index < 0 ? Optional.empty() : Optional.of(dependencies.get(index));
+  }
+
+  private View withDependencies(List<Long> ids, Map<String, Integer> counts) {
+    return new View(id, name, properties, sql, columnNames, dependencies, ids, timeZone, counts);
   }
 }

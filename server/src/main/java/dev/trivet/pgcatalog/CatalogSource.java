@@ -1,5 +1,6 @@
 package dev.trivet.pgcatalog;
 
+import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
@@ -10,11 +11,15 @@ import java.util.stream.Stream;
 public interface CatalogSource {
   CatalogSnapshot getSnapshot();
 
+  AccessControl getAccess();
+
   String getDatabaseName();
 
   Stream<CatalogRow> getSettingRows();
 
   List<DataType> getViewTypes(View view);
+
+  String formatViewDefinition(View view);
 
   /** Returns the rows of a table in schema {@code system}. */
   Stream<CatalogRow> getSystemRows(String tableName);

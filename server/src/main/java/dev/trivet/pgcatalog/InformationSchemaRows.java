@@ -1,5 +1,8 @@
 package dev.trivet.pgcatalog;
 
+import dev.trivet.catalog.CatalogObject;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.columnar.DataType;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.Arrays;
@@ -8,37 +11,99 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of schema {@code information_schema}. */
-record InformationSchemaRows(CatalogSource source, List<Relation> relations) {
+/**
+ * The rows of schema {@code information_schema}, which lists only what the role has a privilege on.
+ */
+record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
   private static final int MICROSECOND_DIGITS = 6;
 
   Stream<CatalogRow> getRows(String tableName) {
     return switch (tableName) {
-      case "schemata" -> Arrays.stream(Schema.values()).map(this::describeSchema);
-      case "tables" -> relations.stream().map(this::describeRelation);
-      case "views" -> relations.stream().filter(Relation::isView).map(this::describeRelation);
-      case "columns" -> relations.stream().flatMap(this::describeColumns);
+      case "schemata" ->
+          Arrays.stream(Namespace.values())
+              .filter(schema -> isVisible(objects.findSchema(schema)))
+              .map(this::describeSchema);
+      case "tables" -> streamVisibleRelations().map(this::describeRelation);
+      case "views" ->
+          streamVisibleRelations()
+              .filter(Relation::isView)
+              .map(
+                  view ->
+                      describeRelation(view)
+                          .setValue("view_definition", view.formatDefinition(source)));
+      case "columns" -> streamVisibleRelations().flatMap(this::describeColumns);
+      case "table_privileges" ->
+          objects.streamRelations().flatMap(relation -> describeGrants(relation, true));
+      case "role_table_grants" ->
+          objects.streamRelations().flatMap(relation -> describeGrants(relation, false));
       case "character_sets" -> Stream.of(new CatalogRow());
       default -> Stream.empty();
     };
   }
 
-  private CatalogRow describeSchema(Schema schema) {
+  private Stream<Relation> streamVisibleRelations() {
+    return objects.streamRelations().filter(relation -> isVisible(relation.stored()));
+  }
+
+  private boolean isVisible(@Nullable CatalogObject object) {
+    return object == null || source.getAccess().hasAnyPrivilege(object);
+  }
+
+  /** Returns the grants from or to a role whose privileges the current one has. */
+  private Stream<CatalogRow> describeGrants(Relation relation, boolean includesPublic) {
+    return Stream.ofNullable(relation.stored())
+        .flatMap(
+            stored ->
+                stored.getAcl().grants().stream()
+                    .filter(
+                        grant ->
+                            isEnabledRole(grant.grantorId())
+                                || isEnabledRole(grant.granteeId())
+                                || (includesPublic && grant.granteeId() == ObjectIds.PUBLIC_ROLE))
+                    .map(
+                        grant ->
+                            describeRelation(relation)
+                                .setValue("grantor", objects.getRoleName(grant.grantorId()))
+                                .setValue("grantee", objects.getRoleName(grant.granteeId()))
+                                .setValue("privilege_type", grant.privilege())
+                                .setValue(
+                                    "is_grantable",
+                                    grant.grantable()
+                                            || source
+                                                .getAccess()
+                                                .hasPrivilege(
+                                                    grant.granteeId(), stored, Privilege.OWN)
+                                        ? "YES"
+                                        : "NO")
+                                .setValue(
+                                    "with_hierarchy",
+                                    grant.privilege() == Privilege.SELECT ? "YES" : "NO")));
+  }
+
+  private boolean isEnabledRole(long roleId) {
+    return objects
+        .getState()
+        .findRole(roleId)
+        .filter(role -> source.getAccess().hasPrivilege(role, Privilege.USAGE))
+        .isPresent();
+  }
+
+  private CatalogRow describeSchema(Namespace schema) {
     return new CatalogRow()
         .setValue("catalog_name", source.getDatabaseName())
         .setValue("schema_name", schema)
-        .setValue("schema_owner", PgCatalogRows.getOwnerName(source));
+        .setValue(
+            "schema_owner", objects.getRoleName(objects.getOwnerId(objects.findSchema(schema))));
   }
 
   private CatalogRow describeRelation(Relation relation) {
-    boolean isInsertable = relation.schema() == Schema.PUBLIC && !relation.isView();
+    boolean isInsertable = relation.schema() == Namespace.PUBLIC && !relation.isView();
     return new CatalogRow()
         .setValue("table_catalog", source.getDatabaseName())
         .setValue("table_schema", relation.schema())
         .setValue("table_name", relation.name())
         .setValue("table_type", relation.isView() ? "VIEW" : "BASE TABLE")
-        .setValue("is_insertable_into", isInsertable ? "YES" : "NO")
-        .setValue("view_definition", relation.viewDefinition());
+        .setValue("is_insertable_into", isInsertable ? "YES" : "NO");
   }
 
   private Stream<CatalogRow> describeColumns(Relation relation) {

@@ -1,38 +1,53 @@
 package dev.trivet.pgcatalog;
 
+import dev.trivet.catalog.Acl;
+import dev.trivet.catalog.CatalogObject;
+import dev.trivet.catalog.DefaultAcl;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.ObjectKind;
+import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of schema {@code pg_catalog}. */
-record PgCatalogRows(CatalogSource source, List<Relation> relations) {
-  /** Objects have no owner. Clients need one, and are shown the first superuser with this OID. */
-  private static final int OWNER_OID = 10;
+record PgCatalogRows(CatalogSource source, ObjectListing objects) {
 
   Stream<CatalogRow> getRows(String tableName) {
     return switch (tableName) {
-      case "pg_namespace" -> Arrays.stream(Schema.values()).map(PgCatalogRows::describeSchema);
-      case "pg_class" -> relations.stream().map(PgCatalogRows::describeClass);
-      case "pg_attribute" -> relations.stream().flatMap(PgCatalogRows::describeAttributes);
+      case "pg_namespace" -> Arrays.stream(Namespace.values()).map(this::describeSchema);
+      case "pg_class" -> objects.streamRelations().map(this::describeClass);
+      case "pg_attribute" -> objects.streamRelations().flatMap(PgCatalogRows::describeAttributes);
       case "pg_type" -> Arrays.stream(PgType.values()).map(PgCatalogRows::describeType);
       case "pg_database" ->
-          Stream.of(new CatalogRow().setValue("datname", source.getDatabaseName()));
+          Stream.of(
+              describeAccess(objects.getState().database(), "datdba", "datacl")
+                  .setValue("datname", source.getDatabaseName()));
       case "pg_tablespace" -> Stream.of(new CatalogRow());
-      case "pg_roles" -> describeUsers(_ -> true);
-      case "pg_user" -> describeUsers(user -> !user.noLogin());
+      case "pg_roles" -> objects.streamRoles().map(this::describeRole);
+      case "pg_user" ->
+          objects.streamRoles().filter(user -> !user.noLogin()).map(this::describeRole);
+      case "pg_auth_members" -> objects.streamRoles().flatMap(this::describeMemberships);
+      case "pg_default_acl" ->
+          objects.getState().database().defaultAcls().stream().map(this::describeDefaultAcl);
+      case "pg_description" ->
+          describeComments(Set.of(ObjectKind.SCHEMA, ObjectKind.TABLE, ObjectKind.VIEW));
+      case "pg_shdescription" -> describeComments(Set.of(ObjectKind.DATABASE, ObjectKind.ROLE));
       case "pg_settings" -> source.getSettingRows();
       case "pg_tables" -> describeRelations(false, "tablename", "tableowner");
       case "pg_views" -> describeRelations(true, "viewname", "viewowner");
       case "pg_stat_user_tables" ->
-          relations.stream()
-              .filter(relation -> relation.schema() == Schema.PUBLIC && !relation.isView())
+          objects
+              .streamRelations()
+              .filter(relation -> relation.schema() == Namespace.PUBLIC && !relation.isView())
               .map(PgCatalogRows::describeTableSize);
       case "pg_get_keywords" ->
           SqlParser.listKeywords().stream().map(word -> new CatalogRow().setValue("word", word));
@@ -40,24 +55,31 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
     };
   }
 
-  static String getOwnerName(CatalogSource source) {
-    return source.getSnapshot().getUsers().stream()
-        .filter(User::superuser)
-        .map(User::name)
-        .findFirst()
-        .orElse("");
-  }
-
-  private static CatalogRow describeSchema(Schema schema) {
-    return new CatalogRow().setValue("oid", schema.getOid()).setValue("nspname", schema);
-  }
-
-  private static CatalogRow describeClass(Relation relation) {
+  /**
+   * Returns a row with the owner and the ACL of {@code object}, which is null for a system object.
+   */
+  private CatalogRow describeAccess(
+      @Nullable CatalogObject object, String ownerColumn, String aclColumn) {
+    Acl acl = object == null ? null : object.properties().acl();
     return new CatalogRow()
+        .setValue(ownerColumn, objects.getOid(objects.getOwnerId(object)))
+        .setValue(aclColumn, acl == null ? null : objects.formatAcl(acl));
+  }
+
+  private CatalogRow describeSchema(Namespace schema) {
+    return describeAccess(objects.findSchema(schema), "nspowner", "nspacl")
+        .setValue("oid", schema.getOid())
+        .setValue("nspname", schema);
+  }
+
+  private CatalogRow describeClass(Relation relation) {
+    return describeAccess(relation.stored(), "relowner", "relacl")
+        .setValue(
+            "relbytes", relation.stored() instanceof Table table ? table.getStoredBytes() : null)
         .setValue("oid", relation.oid())
         .setValue("relname", relation.name())
         .setValue("relnamespace", relation.schema().getOid())
-        .setValue("reltuples", relation.rowCount())
+        .setValue("reltuples", relation.getRowCount())
         .setValue("relkind", relation.isView() ? "v" : "r")
         .setValue("relnatts", relation.columnCount());
   }
@@ -66,7 +88,7 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
     return new CatalogRow()
         .setValue("relid", table.oid())
         .setValue("relname", table.name())
-        .setValue("n_live_tup", table.rowCount());
+        .setValue("n_live_tup", table.getRowCount());
   }
 
   private static Stream<CatalogRow> describeAttributes(Relation relation) {
@@ -100,41 +122,94 @@ record PgCatalogRows(CatalogSource source, List<Relation> relations) {
         .setValue("typsqlname", type.getSqlName());
   }
 
-  private Stream<CatalogRow> describeUsers(Predicate<User> filter) {
-    String ownerName = getOwnerName(source);
-    Set<Integer> usedOids = new HashSet<>();
-    return source.getSnapshot().getUsers().stream()
-        .filter(filter)
+  private CatalogRow describeRole(User user) {
+    int oid = objects.getOid(user.id());
+    return new CatalogRow()
+        .setValue("oid", oid)
+        .setValue("rolname", user.name())
+        .setValue("rolsuper", user.superuser())
+        .setValue("rolinherit", !user.noInherit())
+        .setValue("rolcreaterole", user.superuser())
+        .setValue("rolcanlogin", !user.noLogin())
+        .setValue("rolreadonly", user.readOnly())
+        .setValue("rolalltables", user.allTables())
+        .setValue("usesysid", oid)
+        .setValue("usename", user.name())
+        .setValue("usesuper", user.superuser());
+  }
+
+  private Stream<CatalogRow> describeMemberships(User member) {
+    return member.memberships().stream()
         .map(
-            user -> {
-              int oid =
-                  user.name().equals(ownerName)
-                      ? OWNER_OID
-                      : PgCatalog.allocateOid(user.name(), usedOids);
-              return new CatalogRow()
-                  .setValue("oid", oid)
-                  .setValue("rolname", user.name())
-                  .setValue("rolsuper", user.superuser())
-                  .setValue("rolcreaterole", user.superuser())
-                  .setValue("rolcanlogin", !user.noLogin())
-                  .setValue("rolreadonly", user.readOnly())
-                  .setValue("usesysid", oid)
-                  .setValue("usename", user.name())
-                  .setValue("usesuper", user.superuser());
+            grant ->
+                new CatalogRow()
+                    .setValue("roleid", objects.getOid(grant.roleId()))
+                    .setValue("member", objects.getOid(member.id()))
+                    .setValue("admin_option", grant.adminOption()));
+  }
+
+  private CatalogRow describeDefaultAcl(DefaultAcl entry) {
+    DefaultAcl.Scope scope = entry.scope();
+    return new CatalogRow()
+        .setValue("defaclrole", objects.getOid(scope.ownerId()))
+        .setValue(
+            "defaclnamespace",
+            scope.schemaId() == ObjectIds.NONE ? 0 : objects.getOid(scope.schemaId()))
+        .setValue("defaclobjtype", scope.kind() == ObjectKind.SCHEMA ? "n" : "r")
+        .setValue("defaclacl", objects.formatAcl(entry.acl()));
+  }
+
+  /** Returns the comments of objects of {@code kinds}, and those of their columns. */
+  private Stream<CatalogRow> describeComments(Set<ObjectKind> kinds) {
+    return objects
+        .getState()
+        .streamObjects()
+        .filter(object -> kinds.contains(object.getKind()))
+        .mapMulti(
+            (object, rows) -> {
+              ObjectProperties properties = object.properties();
+              if (properties.comment() != null) {
+                rows.accept(describeComment(object, 0, properties.comment()));
+              }
+              if (object instanceof StoredRelation relation) {
+                List<String> names = relation.getColumnNames();
+                properties
+                    .columnComments()
+                    .forEach(
+                        (name, text) ->
+                            rows.accept(describeComment(object, names.indexOf(name) + 1, text)));
+              }
             });
+  }
+
+  private CatalogRow describeComment(CatalogObject object, int columnNumber, String text) {
+    String catalogName =
+        switch (object.getKind()) {
+          case DATABASE -> "pg_database";
+          case SCHEMA -> "pg_namespace";
+          case TABLE, VIEW -> "pg_class";
+          case ROLE -> "pg_roles";
+        };
+    return new CatalogRow()
+        .setValue("objoid", objects.getOid(object.id()))
+        .setValue("classoid", ObjectListing.getSystemTableOid("pg_catalog." + catalogName))
+        .setValue("objsubid", columnNumber)
+        .setValue("description", text);
   }
 
   private Stream<CatalogRow> describeRelations(
       boolean views, String nameColumn, String ownerColumn) {
-    String ownerName = getOwnerName(source);
-    return relations.stream()
+
+    return objects
+        .streamRelations()
         .filter(relation -> relation.isView() == views)
         .map(
             relation ->
                 new CatalogRow()
                     .setValue("schemaname", relation.schema())
                     .setValue(nameColumn, relation.name())
-                    .setValue(ownerColumn, ownerName)
-                    .setValue("definition", relation.viewDefinition()));
+                    .setValue(
+                        ownerColumn, objects.getRoleName(objects.getOwnerId(relation.stored())))
+                    .setValue("definition", relation.formatDefinition(source)));
   }
 }

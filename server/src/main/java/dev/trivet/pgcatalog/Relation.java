@@ -1,25 +1,36 @@
 package dev.trivet.pgcatalog;
 
+import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.View;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table or view as the system tables list it.
+ * A table, a view or a system table as the system tables list it.
  *
  * @param columns computed on demand, because a view's types need its query bound
- * @param viewDefinition null for a table
+ * @param stored null for a system table
  */
 record Relation(
     int oid,
-    Schema schema,
+    Namespace schema,
     String name,
     Supplier<List<ColumnLayout>> columns,
     int columnCount,
-    long rowCount,
-    @Nullable String viewDefinition) {
+    @Nullable StoredRelation stored) {
   boolean isView() {
-    return viewDefinition != null;
+    return stored instanceof View;
+  }
+
+  @Nullable String formatDefinition(CatalogSource source) {
+    return stored instanceof View view ? source.formatViewDefinition(view) : null;
+  }
+
+  /** Returns -1 unless this is a stored table. */
+  long getRowCount() {
+    return stored instanceof Table table ? table.getRowCount() : -1;
   }
 }

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The procedures of operators. Each needs a superuser, and no rollback undoes its effect. */
-record ClusterProcedures(StatementContext context) {
+record ClusterProcedures(Statement.Call call) implements StatementHandler {
   private static final String ADD_WORKERS = "trivet.add_workers";
   private static final String RETIRE_WORKERS = "trivet.retire_workers";
   private static final String SPLIT_BUCKETS = "trivet.split_buckets";
@@ -47,14 +47,16 @@ record ClusterProcedures(StatementContext context) {
     };
   }
 
-  @Nullable List<ResultColumn> describeCall(Statement.Call call) {
-    List<String> _ = bindNames(call);
+  @Override
+  public @Nullable List<ResultColumn> describeColumns(StatementContext context) {
+    List<String> _ = bindNames(context);
     return call.procedure().toString().equals(MEASURE_NODES) ? FOOTPRINT_COLUMNS : null;
   }
 
-  Result callProcedure(Statement.Call call) {
+  @Override
+  public Result execute(StatementContext context, QueryRecord record) {
     String name = call.procedure().toString();
-    context.requireSuperuser(name);
+    context.getAccess().checkSuperuser(name);
     Services services = context.getSession().getServices();
     if (name.equals(MEASURE_NODES)) {
       return measureNodes(services);
@@ -62,18 +64,18 @@ record ClusterProcedures(StatementContext context) {
     Transaction _ = context.beginWrite(name);
     ClusterResizer resizer = new ClusterResizer(services.catalog(), services.membership());
     switch (name) {
-      case ADD_WORKERS -> resizer.addWorkers(bindNames(call));
-      case RETIRE_WORKERS -> resizer.retireWorkers(bindNames(call));
+      case ADD_WORKERS -> resizer.addWorkers(bindNames(context));
+      case RETIRE_WORKERS -> resizer.retireWorkers(bindNames(context));
       case RELEASE_FOREIGN_FILES ->
           new ForeignFiles(services.catalog(), services.membership(), services.transport())
-              .releaseFiles(bindNames(call));
+              .releaseFiles(bindNames(context));
       default -> resizer.splitBuckets();
     }
     return Result.ofTag("CALL");
   }
 
   /** A NULL becomes the empty string, which names no node or table. */
-  private List<String> bindNames(Statement.Call call) {
+  private List<String> bindNames(StatementContext context) {
     return call.arguments().stream()
         .map(argument -> context.createBinder().bindConstant(argument, DataType.TEXT))
         .map(constant -> Objects.toString(constant.bytesValue(), ""))

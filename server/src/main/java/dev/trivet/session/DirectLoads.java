@@ -1,5 +1,6 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Bytes;
@@ -75,7 +76,7 @@ final class DirectLoads {
   }
 
   private static Table resolveTable(Bytes tableName, StatementContext context) {
-    return context.createBinder().resolveTable(new QualifiedName(null, tableName.toString(), 0));
+    return context.resolveTable(new QualifiedName(null, tableName.toString(), 0), Privilege.INSERT);
   }
 
   private static @Nullable Bytes bindArgument(Statement.Call call, StatementContext context) {

@@ -1,11 +1,14 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** The role that a session authenticated as at {@code catalogVersion}. */
 record Login(String userName, long userId, long catalogVersion) {
@@ -13,6 +16,22 @@ record Login(String userName, long userId, long catalogVersion) {
   User getUser(CatalogState state) {
     checkAccess(state);
     return Objects.requireNonNull(state.users().get(userName));
+  }
+
+  /** Throws unless the user may act as {@code roleName}, a value of the setting {@code role}. */
+  AccessControl createAccess(
+      AccessControl.States states, String roleName, Consumer<Precondition> commitChecks) {
+    checkAccess(states.latest());
+    User user = getUser(states.visible());
+    User role =
+        roleName.equals(SettingDefinitions.NO_ROLE)
+            ? user
+            : states.visible().findRole(roleName).orElse(null);
+    if (role == null) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"" + roleName + "\" of SET ROLE does not exist");
+    }
+    return new AccessControl(states, user, role, commitChecks);
   }
 
   void checkAccess(CatalogState state) {

@@ -1,33 +1,19 @@
 package dev.trivet.session;
 
-import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
-import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.query.ResultLoad;
-import dev.trivet.copy.CopyFormat;
-import dev.trivet.copy.RecordWriter;
-import dev.trivet.execution.MemoryReservation;
-import dev.trivet.expression.TextFormat;
 import dev.trivet.node.ExecutionOptions;
-import dev.trivet.optimizer.OptimizedPlan;
-import dev.trivet.optimizer.explain.Explain;
-import dev.trivet.pgcatalog.PgType;
-import dev.trivet.plan.QueryStatistics;
 import dev.trivet.sql.ast.Query;
-import dev.trivet.sql.ast.Statement;
-import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.BoundQuery;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The statements that run a query and return its rows or its plan. */
+/** The steps that the handlers of statements with a query share. */
 record QueryCommands(StatementContext context, QueryRecord record) {
   static List<ResultColumn> getColumns(BoundQuery query) {
     return IntStream.range(0, query.names().size())
@@ -40,24 +26,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
         .toList();
   }
 
-  static List<ResultColumn> getExplainColumns(Statement.Explain explain) {
-    return List.of(
-        new ResultColumn(
-            "QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT, -1));
-  }
-
-  Result select(Query query) {
-    context.getAssignments().allowInSelectList(query);
-    RowCursor rows = openCursor(query);
-    try {
-      if (record.getRowCount() > 0) {
-        context.getAssignments().applyAssignments(context.getSession(), record.getRowCount());
-      }
-    } catch (RuntimeException error) {
-      rows.close();
-      throw error;
-    }
-    return new Result(Result.SELECT, rows);
+  static List<ResultColumn> describeQuery(Query query, StatementContext context) {
+    return getColumns(context.createBinder().forDescription().bindQuery(query));
   }
 
   RowCursor openCursor(Query query) {
@@ -75,7 +45,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
         .getSession()
         .transaction()
         .getTransaction()
-        .recordReads(query.relationNames(), context.getSnapshot());
+        .recordReads(query.relationIds(), context.getSnapshot());
     QueryResult result = runWithGuardedRetry(query, load);
     record.setRowCount(result.getRowCount());
     return result;
@@ -94,49 +64,6 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     return new MovedReplicaRetry(services.queryRunner(), services.transactions()).runQuery(request);
   }
 
-  Result explain(Statement.Explain explain) {
-    if (explain.statement() instanceof Statement.ChangeRows change && !explain.analyze()) {
-      RowChangeCommands.Target target =
-          RowChangeCommands.Target.create(
-              context, context.createBinder().resolveTable(change.table()));
-      BoundQuery rows = target.context().createBinder().bindRowChange(target.table(), change);
-      return formatPlan(
-          explain,
-          getRunner().explain(createRequest(target.context(), rows, null, record.getProgress())),
-          null);
-    }
-    BoundQuery query = bindExplained(explain);
-    if (!explain.analyze()) {
-      return formatPlan(explain, getRunner().explain(createRequest(query, null)), null);
-    }
-    try (QueryResult result = runQuery(query, null)) {
-      return formatPlan(explain, result.getPlan(), result.getStatistics());
-    }
-  }
-
-  Result copyTo(Statement.CopyTo copy) {
-    CopyFormat format = CopyFormat.parse(copy.options());
-    Client client = context.getSession().client();
-    ZoneId zone = context.getSession().settings().getZone();
-    try (RowCursor rows = openCursor(copy.query());
-        MemoryReservation _ =
-            context.getSession().memory().reserveBytes(rows.getBufferBytes(), "a result")) {
-      List<ResultColumn> columns = rows.getColumns();
-      client.beginCopyOut(columns.size(), format.binary());
-      RecordWriter writer =
-          format.openWriter(
-              columns.stream().map(ResultColumn::name).toList(),
-              columns.stream().map(column -> new TextFormat(column.type(), zone)).toList(),
-              client::sendCopyData);
-      long rowCount =
-          rows.transferRows(
-              Long.MAX_VALUE, context.getSession().accessLease().guardSender(writer::writeRows));
-      writer.finish();
-      client.endCopyOut();
-      return Result.ofTag("COPY " + rowCount);
-    }
-  }
-
   /** After an error that a value caused, runs the plan that evaluates no unneeded row, if any. */
   private QueryResult runWithGuardedRetry(BoundQuery query, @Nullable ResultLoad load) {
     try {
@@ -149,33 +76,6 @@ record QueryCommands(StatementContext context, QueryRecord record) {
           .guardedQuery()
           .runAfterError(error, guarded -> runRequest(context, createRequest(guarded, load)));
     }
-  }
-
-  private BoundQuery bindExplained(Statement.Explain explain) {
-    Binder binder = context.createBinder();
-    return switch (explain.statement()) {
-      case Statement.Select select -> binder.bindQuery(select.query());
-      case Statement.Insert insert when !explain.analyze() -> binder.bindInsert(insert).query();
-      case Statement.CreateTableAs create when !explain.analyze() -> binder.bindStoredQuery(create);
-      default ->
-          throw new TrivetException(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "EXPLAIN ANALYZE of a statement that writes is not supported");
-    };
-  }
-
-  private static Result formatPlan(
-      Statement.Explain explain, OptimizedPlan plan, @Nullable QueryStatistics statistics) {
-    List<String> lines =
-        explain.json()
-            ? List.of(Explain.toJson(plan, statistics))
-            : Explain.toText(plan, statistics);
-    return Result.ofStrings(
-        "EXPLAIN", getExplainColumns(explain), lines.stream().map(List::of).toList());
-  }
-
-  private QueryRunner getRunner() {
-    return context.getSession().getServices().queryRunner();
   }
 
   private QueryRequest createRequest(BoundQuery query, @Nullable ResultLoad load) {

@@ -99,7 +99,7 @@ public final class Session implements AutoCloseable {
       commitImplicitTransaction();
       state.client().sendEmptyQueryResponse();
     } else if (statements.size() == 1) {
-      new SessionCommands(state).warnOutsideBlock(statements.getFirst().statement());
+      new SettingChanges(state).warnOutsideBlock(statements.getFirst().statement());
     }
     long retainedBytes =
         statements.stream().mapToLong(ParsedStatement::estimateRetainedBytes).sum();
@@ -170,7 +170,7 @@ public final class Session implements AutoCloseable {
       return;
     }
     executor.checkTransactionStatus(statement.statement());
-    new SessionCommands(state).warnOutsideBlock(statement.statement());
+    new SettingChanges(state).warnOutsideBlock(statement.statement());
     runExecution(
         statement.text(), record -> advancePortal(executor.beginPortalRun(name), rowLimit, record));
   }

@@ -1,6 +1,8 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Database;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -16,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The open sessions of one coordinator. Thread-safe. */
 public final class SessionManager implements AutoCloseable {
-  public static final String DATABASE_NAME = "trivet";
+  public static final String DATABASE_NAME = Database.NAME;
   public static final int MAX_SESSION_COUNT = 300;
 
   /** The last of the sessions, which only superusers can open. */
@@ -76,12 +78,7 @@ public final class SessionManager implements AutoCloseable {
       String databaseName,
       Map<String, String> settingValues,
       Client client) {
-    if (!databaseName.equals(DATABASE_NAME)) {
-      throw new TrivetException(
-          SqlState.INVALID_CATALOG_NAME,
-          "database \"%s\" does not exist: the only database is \"%s\""
-              .formatted(databaseName, DATABASE_NAME));
-    }
+    Database.checkName(databaseName);
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       Login login =
           new Login(
@@ -92,7 +89,16 @@ public final class SessionManager implements AutoCloseable {
             SqlState.INVALID_PASSWORD,
             "the password of user \"%s\" changed during the login".formatted(user.name()));
       }
-      return registerSession(login, user.superuser(), new Settings(user, settingValues), client);
+      AccessControl.ofUser(snapshot.getState(), user).checkConnect();
+      Settings settings =
+          new Settings(
+              user.name(),
+              settingValues,
+              roleName ->
+                  login
+                      .createAccess(AccessControl.States.of(snapshot.getState()), roleName, _ -> {})
+                      .isSuperuser());
+      return registerSession(login, user.superuser(), settings, client);
     }
   }
 

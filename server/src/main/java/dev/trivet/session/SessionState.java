@@ -1,5 +1,10 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.AccessControl;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.coordinator.transaction.Transaction;
+
 /** The parts of one session, which its commands share. */
 record SessionState(
     SessionManager manager,
@@ -45,5 +50,21 @@ record SessionState(
   /** Needs no quorum, so it sees a revocation only once this coordinator has applied it. */
   void checkLocalAccess() {
     login.checkAccess(getServices().catalog().getLocalState());
+  }
+
+  /**
+   * Returns the access of the transaction's current statement, whose snapshot is {@code visible}.
+   */
+  AccessControl createAccess(CatalogState visible, String roleName) {
+    Transaction current = transaction.getTransaction();
+    CatalogState base = current.getCommittedState();
+    CatalogState latest = base;
+    if (transaction.isRepeatableRead()) {
+      try (CatalogSnapshot snapshot = getServices().catalog().openSnapshot()) {
+        latest = snapshot.getState();
+      }
+    }
+    return login.createAccess(
+        new AccessControl.States(visible, base, latest), roleName, current::addPrecondition);
   }
 }

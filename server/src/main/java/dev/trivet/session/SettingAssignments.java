@@ -47,6 +47,6 @@ final class SettingAssignments {
       throw SqlException.unsupported(
           "an expression that reads a setting both before and after set_config changes it", 0);
     }
-    assignments.values().forEach(new SessionCommands(session)::execute);
+    assignments.values().forEach(new SettingChanges(session)::applyAssignment);
   }
 }

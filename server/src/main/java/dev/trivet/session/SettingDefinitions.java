@@ -21,6 +21,9 @@ final class SettingDefinitions {
   /** The PostgreSQL release whose catalog Trivet imitates. Clients choose their queries by it. */
   static final String SERVER_VERSION = "14.0";
 
+  /** The value of {@link #ROLE} with which a session acts as its own user. */
+  static final String NO_ROLE = "none";
+
   static final String READ_COMMITTED = "read committed";
   static final String REPEATABLE_READ = "repeatable read";
 
@@ -36,6 +39,7 @@ final class SettingDefinitions {
   static final Setting APPLICATION_NAME = defineText("application_name", "").withReporting();
   static final Setting SESSION_USER = defineConstant("session_authorization", "").withReporting();
   static final Setting SUPERUSER = defineConstant("is_superuser", "off").withReporting();
+  static final Setting ROLE = defineText("role", NO_ROLE);
   static final Setting DEFAULT_ISOLATION = defineIsolation("default_transaction_isolation");
   static final Setting ISOLATION = defineIsolation("transaction_isolation");
   static final Setting DEFAULT_READ_ONLY =
@@ -92,7 +96,8 @@ final class SettingDefinitions {
   private static SortedMap<String, Setting> indexSettings() {
     SortedMap<String, Setting> settings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     Stream.of(
-            Stream.of(STATEMENT_TIMEOUT, TIME_ZONE, APPLICATION_NAME, SESSION_USER, SUPERUSER),
+            Stream.of(
+                STATEMENT_TIMEOUT, TIME_ZONE, APPLICATION_NAME, SESSION_USER, SUPERUSER, ROLE),
             Stream.of(
                 IDLE_TRANSACTION_TIMEOUT,
                 DEFAULT_ISOLATION,
@@ -132,7 +137,6 @@ final class SettingDefinitions {
         // SQL_ASCII asks for no conversion, so it gets UTF-8 bytes too.
         defineFixed("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii").withReporting(),
         defineFixed("DateStyle", "ISO, MDY", "iso|mdy|iso, *mdy").withReporting(),
-        defineFixed("role", "none", "none"),
         defineFixed("idle_session_timeout", "0", "0"),
         defineFixed("IntervalStyle", "postgres", "postgres").withReporting(),
         defineFixed("standard_conforming_strings", "on", "on|true").withReporting(),

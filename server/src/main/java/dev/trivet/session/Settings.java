@@ -1,6 +1,5 @@
 package dev.trivet.session;
 
-import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.optimizer.PlannerSettings;
@@ -9,6 +8,7 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +37,19 @@ final class Settings {
   private Map<Setting, String> sessionValues = new HashMap<>();
   private Map<Setting, String> localValues = new HashMap<>();
 
-  Settings(User user, Map<String, String> startupValues) {
-    loginValues.put(SettingDefinitions.SESSION_USER, user.name());
-    loginValues.put(SettingDefinitions.SUPERUSER, user.superuser() ? "on" : "off");
+  /**
+   * {@code isSuperuser} tests a value of the setting {@code role}, and throws for a refused one.
+   */
+  Settings(String userName, Map<String, String> startupValues, Predicate<String> isSuperuser) {
+    loginValues.put(SettingDefinitions.SESSION_USER, userName);
     startupValues.forEach(
         (name, value) -> {
           Setting setting = SettingDefinitions.getSetting(name);
           loginValues.put(setting, normalizeValue(setting, value));
         });
+    loginValues.put(
+        SettingDefinitions.SUPERUSER,
+        isSuperuser.test(getValue(SettingDefinitions.ROLE)) ? "on" : "off");
   }
 
   String getValue(Setting setting) {
@@ -58,8 +63,13 @@ final class Settings {
 
   /** Sets a value for the session, or if {@code local} for the transaction. Null resets it. */
   void setValue(Setting setting, @Nullable String value, boolean local) {
+    putValue(setting, resolveValue(setting, value), local);
+  }
+
+  /** Sets {@code value} without the validation that a client's value needs. */
+  void putValue(Setting setting, String value, boolean local) {
     localValues.remove(setting);
-    (local ? localValues : sessionValues).put(setting, resolveValue(setting, value));
+    (local ? localValues : sessionValues).put(setting, value);
   }
 
   /** Returns what SHOW would print after {@link #setValue}. */
@@ -67,9 +77,14 @@ final class Settings {
     return value == null ? getResetValue(setting) : normalizeValue(setting, value);
   }
 
+  /** As in PostgreSQL, the role stays. */
   void resetAll() {
-    sessionValues.clear();
-    localValues.keySet().removeIf(setting -> !TransactionState.isCharacteristic(setting));
+    Set<Setting> kept = Set.of(SettingDefinitions.ROLE, SettingDefinitions.SUPERUSER);
+    sessionValues.keySet().retainAll(kept);
+    localValues
+        .keySet()
+        .removeIf(
+            setting -> !kept.contains(setting) && !TransactionState.isCharacteristic(setting));
   }
 
   State saveState() {

@@ -1,6 +1,7 @@
 package dev.trivet.session;
 
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.KeyHasher;
@@ -8,6 +9,7 @@ import dev.trivet.io.Serialization;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.binder.BoundQuery;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 
 /** Hashes a statement together with the versions of the tables and views that it reads. */
@@ -27,23 +29,36 @@ final class SourceHash {
             new Source(
                 sql,
                 context.getParameters().getValues(),
-                context.getUserName(),
+                context.getAccess().getRole().name(),
                 context.getTimeZone().getId(),
-                describeRelations(query.relationNames(), context.getSnapshot().getState())));
+                describeRelations(query.relationIds(), context.getSnapshot().getState())));
     return KeyHasher.hashBytes(bytes, 0, bytes.length);
   }
 
-  private static List<String> describeRelations(Collection<String> names, CatalogState state) {
-    return names.stream().sorted().map(name -> describeRelation(name, state)).toList();
+  private static List<String> describeRelations(Collection<Long> ids, CatalogState state) {
+    return ids.stream()
+        .flatMap(id -> state.findRelation(id).stream())
+        .sorted(Comparator.comparing(StoredRelation::name))
+        .map(relation -> describeRelation(relation, state))
+        .toList();
   }
 
-  private static String describeRelation(String name, CatalogState state) {
-    Table table = state.tables().get(name);
-    if (table != null) {
-      return List.of(table.id(), table.rowsVersion(), table.alterationCount(), table.layout())
-          .toString();
-    }
-    View view = state.views().get(name);
-    return view == null ? name : view.toString() + describeRelations(view.dependencies(), state);
+  /** Committed labels store the hash, so this text is part of the catalog format. */
+  private static String describeRelation(StoredRelation relation, CatalogState state) {
+    return switch (relation) {
+      case Table table ->
+          List.of(table.id(), table.rowsVersion(), table.alterationCount(), table.layout())
+              .toString();
+      case View view ->
+          "View[name=%s, sql=%s, columnNames=%s, dependencies=%s, timeZone=%s, visibleColumnCounts=%s]%s"
+              .formatted(
+                  view.name(),
+                  view.sql(),
+                  view.columnNames(),
+                  view.dependencies(),
+                  view.timeZone(),
+                  view.visibleColumnCounts(),
+                  describeRelations(view.dependencyIds(), state));
+    };
   }
 }

@@ -10,10 +10,8 @@ import dev.trivet.coordinator.transaction.DeletionQueries;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.sql.binder.BoundQuery;
-import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.parser.SqlParser;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Answers a transaction's questions about deletion loads with distributed queries. */
@@ -56,7 +54,7 @@ record SqlDeletionQueries(SessionState session) implements DeletionQueries {
   @Override
   public void translateAddresses(
       CatalogState state, Table deletions, Table oldRows, Table newRows, Load target) {
-    StatementContext context = createContext(state);
+    StatementContext context = StatementContext.createInternal(session, state);
     BoundQuery words = context.createBinder().bindAddressTranslation(deletions, oldRows, newRows);
     RowChangeCommands.writeLoad(
         session,
@@ -68,12 +66,8 @@ record SqlDeletionQueries(SessionState session) implements DeletionQueries {
                     .withSettings(TRANSLATION_SETTINGS)));
   }
 
-  private StatementContext createContext(CatalogState state) {
-    return new StatementContext(session, Parameters.ofValues(List.of())).withState(state);
-  }
-
   private QueryResult runQuery(CatalogState state, String sql) {
-    StatementContext context = createContext(state);
+    StatementContext context = StatementContext.createInternal(session, state);
     return QueryCommands.runInternalQuery(
         context, context.createBinder().bindQuery(SqlParser.parseQuery(sql)), null);
   }

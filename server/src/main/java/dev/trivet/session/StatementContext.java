@@ -1,5 +1,6 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.User;
@@ -10,25 +11,27 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.PgCatalog;
+import dev.trivet.session.definition.DefinitionContext;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.Parameters;
-import dev.trivet.sql.binder.SessionContext;
+import dev.trivet.sql.binder.ViewAnalyzer;
 import dev.trivet.sql.binder.VirtualTables;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one statement sees: its parameters and one snapshot, which is opened at first use. */
-final class StatementContext implements SessionContext, AutoCloseable {
+final class StatementContext implements DefinitionContext, AutoCloseable {
   private final SessionState session;
   private final Parameters parameters;
   private final SettingAssignments assignments = new SettingAssignments();
   private final MemoryReservation workingMemory;
   private @Nullable CatalogSnapshot snapshot;
-  private @Nullable User user;
+  private @Nullable AccessControl access;
   private boolean hasUnversionedRead;
   private boolean needsWorkers;
 
@@ -59,11 +62,11 @@ final class StatementContext implements SessionContext, AutoCloseable {
     needsWorkers = true;
   }
 
-  /** Returns the committed catalog plus the transaction's own writes. */
-  CatalogSnapshot getSnapshot() {
+  @Override
+  public CatalogSnapshot getSnapshot() {
     if (snapshot == null) {
       snapshot = session.transaction().getTransaction().openSnapshot();
-      getUser();
+      getAccess();
       if (needsWorkers) {
         session.getServices().membership().awaitStableView();
       }
@@ -77,33 +80,40 @@ final class StatementContext implements SessionContext, AutoCloseable {
     snapshot = null;
   }
 
-  /**
-   * Returns this statement's context with another catalog, whose files an open snapshot must
-   * retain.
-   */
-  StatementContext withState(CatalogState state) {
+  @Override
+  public StatementContext withState(CatalogState state) {
+    return copyContext(state, getAccess());
+  }
+
+  /** Returns a context for a query of {@code state} that the coordinator itself has written. */
+  static StatementContext createInternal(SessionState session, CatalogState state) {
+    return new StatementContext(session, Parameters.ofValues(List.of()))
+        .copyContext(state, AccessControl.createUnrestricted(state));
+  }
+
+  private StatementContext copyContext(CatalogState state, AccessControl newAccess) {
     StatementContext copy = new StatementContext(session, parameters, workingMemory);
     copy.snapshot = new CatalogSnapshot(state, () -> {});
-    copy.user = user;
+    copy.access = newAccess;
     return copy;
   }
 
-  /** Returns the rights at the start of the statement. An older snapshot retains no revoked one. */
-  User getUser() {
+  /** Returns the rights at the start of the statement. */
+  @Override
+  public AccessControl getAccess() {
     CatalogState state = getSnapshot().getState();
-    if (user == null) {
-      user = intersectWithLatestRights(session.login().getUser(state));
+    if (access == null) {
+      access = session.createAccess(state, session.settings().getValue(SettingDefinitions.ROLE));
     }
-    return user;
+    return access;
   }
 
-  private User intersectWithLatestRights(User snapshotUser) {
-    if (!session.transaction().isRepeatableRead()) {
-      return snapshotUser;
-    }
-    try (CatalogSnapshot latest = session.getServices().catalog().openSnapshot()) {
-      return snapshotUser.intersectRights(session.login().getUser(latest.getState()));
-    }
+  /** Returns the session's user, who is a superuser exactly if the current role is. */
+  User getRequester() {
+    return session
+        .login()
+        .getUser(getSnapshot().getState())
+        .withAttributes(getAccess().isSuperuser(), false);
   }
 
   SettingAssignments getAssignments() {
@@ -116,18 +126,15 @@ final class StatementContext implements SessionContext, AutoCloseable {
 
   /** Returns the transaction, if the user may change tables with {@code command}. */
   Transaction beginWrite(String command) {
-    if (getUser().readOnly()) {
-      throw new TrivetException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied for %s: user \"%s\" is read-only".formatted(command, getUserName()));
-    }
+    getAccess().checkWritable(command);
     return beginAuthorizedWrite(command);
   }
 
   /** Returns the transaction, which commits only if the user keeps the rights that were checked. */
   Transaction beginAuthorizedWrite(String command) {
+    getAccess().requireRoleUntilCommit();
     Transaction transaction = session.transaction().beginWrite(command);
-    transaction.requireRights(getUser().name());
+    transaction.requireRights(getUserName());
     return transaction;
   }
 
@@ -204,11 +211,20 @@ final class StatementContext implements SessionContext, AutoCloseable {
     workingMemory.resize(workingMemory.getBytes() + bytes);
   }
 
-  /** Returns nothing if the view's text no longer binds, as after an upgrade. */
-  Optional<List<DataType>> findViewTypes(View view) {
+  @Override
+  public Optional<List<DataType>> findViewTypes(View view) {
+    return analyzeView(() -> createBinder().getViewTypes(view));
+  }
+
+  String formatViewDefinition(View view) {
+    return analyzeView(new ViewAnalyzer(getSnapshot(), this, view)::formatDefinition)
+        .orElse(view.sql());
+  }
+
+  private <T> Optional<T> analyzeView(Supplier<T> analysis) {
     long reservedBytes = workingMemory.getBytes();
     try {
-      return Optional.of(createBinder().getViewTypes(view));
+      return Optional.of(analysis.get());
     } catch (TrivetException error) {
       if (!error.getSqlState().isCausedByStatementText()) {
         throw error;
@@ -227,11 +243,13 @@ final class StatementContext implements SessionContext, AutoCloseable {
     }
   }
 
-  void requireSuperuser(String command) {
-    if (!getUser().superuser()) {
-      throw new TrivetException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied for " + command + ": it needs a superuser");
-    }
+  @Override
+  public void sendNotice(String message) {
+    session.client().sendNotice(message);
+  }
+
+  @Override
+  public void sendWarning(SqlState sqlState, String message) {
+    session.client().sendWarning(sqlState, message);
   }
 }

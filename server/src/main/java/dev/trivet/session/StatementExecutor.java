@@ -8,15 +8,10 @@ import dev.trivet.expression.Casts;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.ExpressionSize;
-import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.Statement;
-import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.Parameters;
-import dev.trivet.sql.binder.TypeNames;
 import dev.trivet.sql.parser.ParsedStatement;
-import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,18 +20,16 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Describes statements, and dispatches each to the commands that run it. */
+/** Describes statements, and runs each with its {@link StatementHandler}. */
 final class StatementExecutor {
   /** A value is converted to its type, and written into the plan's message. */
   private static final int PARAMETER_COPY_COUNT = 4;
 
   private final SessionState session;
-  private final SessionCommands sessionCommands;
-  private final DirectLoads directLoads = new DirectLoads();
+  private final StatementHandlers handlers = new StatementHandlers(this, new DirectLoads());
 
   StatementExecutor(SessionState session) {
     this.session = session;
-    sessionCommands = new SessionCommands(session);
   }
 
   /**
@@ -73,7 +66,7 @@ final class StatementExecutor {
     List<ResultColumn> columns;
     try (MemoryReservation _ = reserveWorkingMemory(parsed, List.of());
         StatementContext context = new StatementContext(session, parameters)) {
-      columns = describeColumns(parsed.statement(), context);
+      columns = handlers.createHandler(parsed).describeColumns(context);
     }
     List<ParameterType> types = new ArrayList<>();
     for (DataType inferred : parameters.getTypes()) {
@@ -180,23 +173,19 @@ final class StatementExecutor {
       Map<Integer, DataType> elementTypes,
       QueryRecord record) {
     session.transaction().beginStatement();
-    if (needsFinishedLoads(parsed.statement())) {
+    StatementHandler handler = handlers.createHandler(parsed);
+    if (handler.needsFinishedLoads()) {
       session.transaction().finishOpenLoad();
     }
-    if (isDefinition(parsed.statement())) {
-      session.transaction().addStagedBytes(parsed.estimateRetainedBytes());
-    }
+
     try (MemoryReservation _ = reserveWorkingMemory(parsed, parameters);
         StatementContext context =
             new StatementContext(
                 session, Parameters.ofValues(parameters).withElementTypes(elementTypes))) {
-      if (!changesOnlyCatalog(parsed.statement())) {
+      if (handler.needsWorkers()) {
         context.requireWorkers();
       }
-      if (mayEndWithoutCommit(parsed.statement())) {
-        context.getSnapshot().checkNotBehind();
-      }
-      return dispatch(parsed, context, record);
+      return handler.execute(context, record);
     }
   }
 
@@ -217,220 +206,13 @@ final class StatementExecutor {
         .reserveBytes(parsed.estimateWorkingBytes() + parameterBytes, "planning");
   }
 
-  private static boolean isDefinition(Statement statement) {
-    return switch (statement) {
-      case Statement.CreateTable _,
-          Statement.AlterTable _,
-          Statement.CreateView _,
-          Statement.CreateUser _,
-          Statement.AlterUser _ ->
-          true;
-      default -> false;
-    };
-  }
-
-  private static boolean changesOnlyCatalog(Statement statement) {
-    return switch (statement) {
-      case Statement.DropTable _,
-          Statement.DropView _,
-          Statement.DropUser _,
-          Statement.Truncate _ ->
-          true;
-      default -> isDefinition(statement);
-    };
-  }
-
-  /** These changes can answer from the catalog alone, without the check of a scan or a commit. */
-  private static boolean mayEndWithoutCommit(Statement statement) {
-    return switch (statement) {
-      case Statement.CreateTableAs _ -> true;
-      case Statement.Call call -> RowChangeCommands.isWithdrawal(call);
-      default -> changesOnlyCatalog(statement);
-    };
-  }
-
-  /** COMMIT finishes an open load itself, so that a failure ends the transaction. */
-  private static boolean needsFinishedLoads(Statement statement) {
-    return switch (statement) {
-      case Statement.Commit _,
-          Statement.Rollback _,
-          Statement.RollbackToSavepoint _,
-          Statement.Execute _ ->
-          false;
-      case Statement.Insert insert -> !LoadCommands.hasOnlyLiterals(insert);
-      default -> true;
-    };
-  }
-
-  private Result dispatch(ParsedStatement parsed, StatementContext context, QueryRecord record) {
-    QueryCommands queries = new QueryCommands(context, record);
-    LoadCommands loads = new LoadCommands(context, record);
-    SchemaCommands schema = new SchemaCommands(context);
-    UserCommands users = new UserCommands(context);
-    return switch (parsed.statement()) {
-      case Statement.Select select -> queries.select(select.query());
-      case Statement.Explain explain -> queries.explain(explain);
-      case Statement.CopyTo copy -> queries.copyTo(copy);
-      case Statement.Insert insert -> loads.insert(insert, parsed.text());
-      case Statement.ChangeRows change -> new RowChangeCommands(context, record).changeRows(change);
-      case Statement.AlterTable alter -> TableAlteration.alterTable(alter, context);
-      case Statement.Call call when RowChangeCommands.isWithdrawal(call) ->
-          new RowChangeCommands(context, record).withdrawLoad(call);
-      case Statement.CopyFrom copy -> loads.copyFrom(copy);
-      case Statement.CreateTableAs create -> loads.createTableAs(create);
-      case Statement.Call call when CancelProcedure.isCalledBy(call) ->
-          new CancelProcedure(call, context).cancelQuery();
-      case Statement.Call call when ClusterProcedures.isDefined(call) ->
-          new ClusterProcedures(context).callProcedure(call);
-      case Statement.Call call -> directLoads.callProcedure(call, context);
-      case Statement.CreateTable create -> schema.createTable(create);
-      case Statement.CreateView create -> schema.createView(create);
-      case Statement.DropTable drop -> schema.dropTables(drop);
-      case Statement.DropView drop -> schema.dropViews(drop);
-      case Statement.Truncate truncate -> schema.truncateTables(truncate);
-      case Statement.Analyze analyze -> schema.analyzeTables(analyze);
-      case Statement.CreateUser create -> users.createUser(create);
-      case Statement.AlterUser alter -> users.alterUser(alter);
-      case Statement.DropUser drop -> users.dropUsers(drop);
-      case Statement.Prepare prepare -> prepareNamed(prepare, parsed);
-      case Statement.Execute execute -> executeNamed(execute, context, record);
-      case Statement.DeclareCursor declare -> declareCursor(declare, parsed, queries);
-      case Statement.Fetch fetch -> fetchRows(fetch);
-      default -> sessionCommands.execute(parsed.statement());
-    };
-  }
-
-  /** Binds what can have parameters, to infer their types, and returns the result's columns. */
-  private @Nullable List<ResultColumn> describeColumns(
-      Statement statement, StatementContext context) {
-    return switch (statement) {
-      case Statement.Select select -> {
-        context.getAssignments().allowInSelectList(select.query());
-        yield describeQuery(select.query(), context);
-      }
-      case Statement.Explain explain -> {
-        describeColumns(explain.statement(), context);
-        yield QueryCommands.getExplainColumns(explain);
-      }
-      case Statement.Show show -> SessionCommands.getShowColumns(show);
-      case Statement.Fetch fetch -> describeFetch(fetch);
-      case Statement.Call call when CancelProcedure.isCalledBy(call) -> {
-        new CancelProcedure(call, context).bindQueryId();
-        yield null;
-      }
-      case Statement.Call call when ClusterProcedures.isDefined(call) ->
-          new ClusterProcedures(context).describeCall(call);
-      case Statement.Call call when RowChangeCommands.isWithdrawal(call) -> {
-        RowChangeCommands.bindLabel(call, context);
-        yield null;
-      }
-      case Statement.Call call -> DirectLoads.describeCall(call, context);
-      case Statement.Execute execute -> session.objects().getStatement(execute.name()).columns();
-      default -> {
-        switch (statement) {
-          case Statement.ChangeRows change -> RowChangeCommands.describeChange(change, context);
-          case Statement.Insert insert -> context.createBinder().bindInsert(insert);
-          case Statement.CreateTableAs create -> describeQuery(create.query(), context);
-          case Statement.DeclareCursor declare -> describeQuery(declare.query(), context);
-          default -> {}
-        }
-        yield null;
-      }
-    };
-  }
-
-  private static List<ResultColumn> describeQuery(Query query, StatementContext context) {
-    return QueryCommands.getColumns(context.createBinder().bindQuery(query));
-  }
-
-  private @Nullable List<ResultColumn> describeFetch(Statement.Fetch fetch) {
+  @Nullable List<ResultColumn> describeFetch(Statement.Fetch fetch) {
     return fetch.move() || !session.objects().hasPortal(fetch.name())
         ? null
         : getCursorFormat(fetch.name()).columns();
   }
 
-  private Result prepareNamed(Statement.Prepare prepare, ParsedStatement parsed) {
-    List<ParameterType> types =
-        prepare.parameterTypes().stream().map(TypeNames::resolve).map(ParameterType::of).toList();
-    session
-        .objects()
-        .addStatement(
-            prepare.name(),
-            prepare(
-                new ParsedStatement(prepare.statement(), parsed.text(), parsed.tokenCount()),
-                types));
-    return Result.ofTag("PREPARE");
-  }
-
-  private Result executeNamed(
-      Statement.Execute execute, StatementContext context, QueryRecord record) {
-    PreparedStatement prepared = session.objects().getStatement(execute.name());
-    List<ParameterType> types = prepared.parameterTypes();
-    if (prepared.parsed() == null || types.size() != execute.arguments().size()) {
-      throw new TrivetException(
-          SqlState.SYNTAX_ERROR,
-          "wrong number of parameters for prepared statement \"%s\": expected %d, got %d"
-              .formatted(execute.name(), types.size(), execute.arguments().size()));
-    }
-    Binder binder = context.createBinder();
-    List<Constant> values = new ArrayList<>();
-    for (int i = 0; i < types.size(); i++) {
-      values.add(binder.bindConstant(execute.arguments().get(i), types.get(i).getDataType()));
-    }
-    Result result = execute(prepared, values, record);
-    if (result.rows() != null) {
-      try {
-        checkResultColumns(prepared, getCurrentColumns(prepared), result.rows().getColumns());
-      } catch (TrivetException error) {
-        result.rows().close();
-        throw error;
-      }
-    }
-    return result;
-  }
-
-  private Result declareCursor(
-      Statement.DeclareCursor declare, ParsedStatement parsed, QueryCommands queries) {
-    if (!declare.withHold()) {
-      session.transaction().requireBlock("DECLARE CURSOR");
-    }
-    session.objects().checkPortalName(declare.name());
-    RowCursor rows = queries.openCursor(declare.query());
-    boolean[] binary = new boolean[rows.getColumns().size()];
-    Arrays.fill(binary, declare.binary());
-    ZoneId zone = session.settings().getZone();
-    try {
-      Portal portal =
-          new Portal(
-              new PreparedStatement(parsed, List.of(), List.of(), rows.getColumns(), zone),
-              List.of(),
-              new RowFormat(rows.getColumns(), binary, zone),
-              session.memory());
-      if (declare.withHold()) {
-        portal.lifetime = Portal.Lifetime.SESSION_IF_COMMITTED;
-      }
-      session.objects().addPortal(declare.name(), portal);
-      portal.setResult(new Result(Result.SELECT, rows));
-    } catch (TrivetException error) {
-      session.objects().closePortal(declare.name());
-      rows.close();
-      throw error;
-    }
-    return Result.ofTag("DECLARE CURSOR");
-  }
-
-  private Result fetchRows(Statement.Fetch fetch) {
-    Result result = beginPortalRun(fetch.name()).getResult();
-    if (result == null || result.rows() == null) {
-      throw createNotCursor(fetch.name());
-    }
-    RowCursor rows = result.rows().limitRows(fetch.rowCount());
-    return fetch.move()
-        ? Result.ofTag("MOVE " + rows.transferRows(Long.MAX_VALUE, _ -> {}))
-        : new Result(Result.FETCH, rows);
-  }
-
-  private static TrivetException createNotCursor(String name) {
+  static TrivetException createNotCursor(String name) {
     return new TrivetException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "portal \"" + name + "\" has no rows to fetch");
   }

@@ -1,9 +1,11 @@
 package dev.trivet.session;
 
+import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
@@ -45,6 +47,16 @@ record SystemTables(StatementContext context) implements CatalogSource {
   }
 
   @Override
+  public AccessControl getAccess() {
+    return context.getAccess();
+  }
+
+  @Override
+  public String formatViewDefinition(View view) {
+    return context.formatViewDefinition(view);
+  }
+
+  @Override
   public String getDatabaseName() {
     return context.getDatabaseName();
   }
@@ -64,7 +76,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
   @Override
   public Stream<CatalogRow> getSystemRows(String tableName) {
     SessionState session = context.getSession();
-    User user = context.getUser();
+    User user = context.getRequester();
     return switch (tableName) {
       case "nodes" ->
           Stream.concat(
@@ -77,11 +89,28 @@ record SystemTables(StatementContext context) implements CatalogSource {
               .listQueries(user, QueryRecord.MAX_TEXT_LENGTH)
               .stream()
               .map(SystemTables::describeQuery);
-      case "loads" -> getSnapshot().getLoadRecords().stream().map(SystemTables::describeLoad);
-      case "tables" -> getSnapshot().getTables().stream().map(this::describeTable);
-      case "columns" -> getSnapshot().getTables().stream().flatMap(SystemTables::describeColumns);
+      case "loads" -> streamVisibleLoads().map(SystemTables::describeLoad);
+      case "tables" ->
+          getSnapshot().getTables().stream()
+              .filter(getAccess()::hasAnyPrivilege)
+              .map(this::describeTable);
+      case "columns" ->
+          getSnapshot().getTables().stream()
+              .filter(table -> getAccess().hasPrivilege(table, Privilege.SELECT))
+              .flatMap(SystemTables::describeColumns);
       default -> throw new IllegalArgumentException("no system table " + tableName);
     };
+  }
+
+  private Stream<LoadRecord> streamVisibleLoads() {
+    boolean seesAll = getAccess().canReadAllTables();
+    Set<Long> tableIds =
+        getSnapshot().getTables().stream()
+            .filter(getAccess()::hasAnyPrivilege)
+            .map(Table::id)
+            .collect(Collectors.toSet());
+    return getSnapshot().getLoadRecords().stream()
+        .filter(load -> seesAll || tableIds.contains(load.tableId()));
   }
 
   private CatalogRow describeSetting(Setting setting) {
@@ -206,8 +235,7 @@ record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("row_count", table.getRowCount())
         .setValue("load_count", table.loads().size())
         .setValue("moving_load_count", table.streamStoredLoads().filter(isPlaced.negate()).count())
-        .setValue(
-            "stored_bytes", table.streamStoredLoads().mapToLong(StoredLoad::storedBytes).sum());
+        .setValue("stored_bytes", table.getStoredBytes());
   }
 
   private static Stream<CatalogRow> describeColumns(Table table) {

@@ -99,6 +99,11 @@ final class TransactionState {
     return settings.getValue(ISOLATION).equals(SettingDefinitions.REPEATABLE_READ);
   }
 
+  /** Returns nothing until a statement has used the catalog. */
+  Optional<Transaction> findTransaction() {
+    return Optional.ofNullable(open).map(current -> current.transaction);
+  }
+
   Transaction getTransaction() {
     Open current = getOpen();
     if (current.transaction == null) {

@@ -5,8 +5,8 @@
  * {@code catalog}, {@code copy}, {@code pgcatalog} and the engine.
  *
  * <p>A query goes from {@link dev.trivet.session.Session} to {@code StatementExecutor}, which opens
- * a snapshot ({@code StatementContext}), and to {@code QueryCommands}, which binds it and calls the
- * coordinator's {@code QueryRunner}. One thread uses a session. Other threads only interrupt it,
- * through {@code Cancellation}.
+ * a snapshot ({@code StatementContext}), and to its {@code StatementHandler}, which binds it and
+ * calls the coordinator's {@code QueryRunner}. One thread uses a session. Other threads only
+ * interrupt it, through {@code Cancellation}.
  */
 package dev.trivet.session;

@@ -3,9 +3,12 @@ package dev.trivet.web;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
+import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.PasswordVerifier;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -46,6 +49,7 @@ final class Authenticator {
     throttle.checkLimit(credentials.address(), credentials.userName());
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       User user = verifyPassword(credentials, snapshot.findUser(credentials.userName()));
+      AccessControl.ofUser(snapshot.getState(), user).checkConnect();
       confirmedUsers.put(user.name(), user);
       return user;
     }
@@ -57,8 +61,12 @@ final class Authenticator {
    */
   boolean wasConfirmed(HttpExchange exchange) {
     Credentials credentials = readCredentials(exchange);
+    CatalogState state = catalog.getLocalState();
     return Optional.ofNullable(confirmedUsers.get(credentials.userName()))
-        .filter(catalog.getLocalState().users()::containsValue)
+        .filter(state.users()::containsValue)
+        .filter(
+            user ->
+                AccessControl.ofUser(state, user).hasPrivilege(state.database(), Privilege.CONNECT))
         .map(user -> verifyPassword(credentials, Optional.of(user)))
         .isPresent();
   }

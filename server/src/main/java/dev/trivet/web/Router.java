@@ -90,6 +90,7 @@ final class Router implements HttpHandler {
       int status =
           switch (error.getSqlState()) {
             case INVALID_PASSWORD -> HTTP_UNAUTHORIZED;
+            case INSUFFICIENT_PRIVILEGE -> HTTP_FORBIDDEN;
             case TOO_MANY_CONNECTIONS -> HTTP_TOO_MANY_REQUESTS;
             default -> HTTP_UNAVAILABLE;
           };

@@ -35,6 +35,7 @@ class EarlierReleaseLabelTest {
             Map.of(),
             Map.of(),
             Map.of(),
+            Database.INITIAL,
             Map.of(),
             Map.of(),
             List.of(),

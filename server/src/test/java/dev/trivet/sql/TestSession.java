@@ -1,5 +1,7 @@
 package dev.trivet.sql;
 
+import dev.trivet.catalog.AccessControl;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.sql.binder.SessionContext;
 import dev.trivet.sql.binder.VirtualTables;
 import java.time.Instant;
@@ -12,6 +14,11 @@ public enum TestSession implements SessionContext {
   @Override
   public String getUserName() {
     return "analyst";
+  }
+
+  @Override
+  public AccessControl getAccess() {
+    return AccessControl.createUnrestricted(CatalogState.EMPTY);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -77,7 +78,7 @@ abstract class ClusterFixture {
 
   long createTable(String coordinatorId, String name) {
     try (Transaction transaction = beginTransaction(coordinatorId)) {
-      long tableId = transaction.createTable(name, LAYOUT).id();
+      long tableId = transaction.createTable(name, LAYOUT, ObjectProperties.LEGACY).id();
       transaction.commit();
       return tableId;
     }

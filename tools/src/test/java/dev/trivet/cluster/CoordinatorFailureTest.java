@@ -6,6 +6,7 @@ import dev.trivet.benchmark.faults.NodeFiles;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.raft.RestartGuard;
 import dev.trivet.columnar.SqlState;
@@ -106,7 +107,7 @@ class CoordinatorFailureTest extends ClusterFixture {
   @Test
   void transactionOnFollowerSurvivesTheLeadersDeath() {
     try (Transaction transaction = beginTransaction(firstFollowerId)) {
-      transaction.createTable("t", LAYOUT);
+      transaction.createTable("t", LAYOUT, ObjectProperties.LEGACY);
       cluster.killNode(leaderId);
       transaction.commit();
     }

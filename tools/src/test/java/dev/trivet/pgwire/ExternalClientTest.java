@@ -29,7 +29,7 @@ class ExternalClientTest extends SqlClientTestBase {
     assertThat(runPsql("\\dconfig")).contains("application_name|psql").doesNotContain("jit");
     assertThat(runPsql("\\dconfig+ trivet.*")).contains("trivet.strategy|balanced");
     assertThat(runPsql("\\du")).contains("trivet|Superuser");
-    assertThat(runPsql("\\dn+")).contains("public|trivet");
+    assertThat(runPsql("\\dn+")).contains("public|pg_database_owner");
   }
 
   @Test

@@ -69,7 +69,6 @@ class AlterTableTest extends SqlClientTestBase {
           SELECT (SELECT amount FROM @) FROM (SELECT 1 AS amount) s; DROP amount
           SELECT b FROM @ t (a, b); DROP note
           SELECT count(*) FROM @ a NATURAL JOIN @ b; DROP note
-          SELECT (SELECT public.@.id FROM (SELECT 7 AS id) @) FROM @; RENAME TO @_new
           """)
   void viewBlocksAChangeOfItsMeaning(String query, String alteration) throws SQLException {
     executeSql("CREATE VIEW @_view AS " + query);

@@ -40,13 +40,15 @@ class RevokedAccessTest extends SqlClientTestBase {
     client.execute(
         addPrefix(
             "CREATE TABLE @table AS SELECT id FROM generate_series(1, 3) id; CREATE USER @user PASSWORD 'secret'"));
+    client.execute(addPrefix("CREATE ROLE @owner ROLE @user; ALTER TABLE @table OWNER TO @owner"));
     user = connectAs("@user", "secret");
   }
 
   @AfterEach
   void dropObjects() throws SQLException {
     user.close();
-    client.execute(addPrefix("DROP TABLE IF EXISTS @table; DROP USER IF EXISTS @user, @role"));
+    client.execute(
+        addPrefix("DROP TABLE IF EXISTS @table; DROP USER IF EXISTS @user, @role, @owner"));
   }
 
   @ParameterizedTest

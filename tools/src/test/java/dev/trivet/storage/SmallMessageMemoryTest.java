@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.columnar.DataType;
@@ -44,7 +45,7 @@ class SmallMessageMemoryTest {
     try (InProcessCluster cluster = InProcessCluster.start(directory, options);
         Transaction transaction =
             cluster.getCoordinator("coordinator-0").getTransactions().begin(false)) {
-      long tableId = transaction.createTable("t", LAYOUT).id();
+      long tableId = transaction.createTable("t", LAYOUT, ObjectProperties.LEGACY).id();
       long loadId = transaction.beginLoad(tableId, null).getTarget().loadId();
       cluster
           .getNode("worker-0")

@@ -59,6 +59,22 @@ class WebTest extends SqlClientTestBase {
   }
 
   @Test
+  void refusesUserWithoutTheConnectPrivilege() throws Exception {
+    client.execute("CREATE USER unconnected PASSWORD 'secret'");
+    client.execute("REVOKE CONNECT ON DATABASE trivet FROM PUBLIC");
+    try {
+      for (String path : List.of("/", "/metrics", "/api/nodes", "/api/queries")) {
+        assertThat(sendRequest("GET", path, "unconnected:secret").statusCode())
+            .as(path)
+            .isEqualTo(403);
+      }
+    } finally {
+      client.execute("GRANT CONNECT ON DATABASE trivet TO PUBLIC");
+    }
+    assertThat(sendRequest("GET", "/", "unconnected:secret").statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void limitsFailedLoginsOfOneUser() {
     List<Integer> statusCodes =
         Stream.generate(() -> sendRequest("GET", "/", "guessed:wrong").statusCode())

@@ -20,6 +20,7 @@ statement
     '(' orderItem (',' orderItem)* ')'                                            #createIndex
   | 'alter' 'table' ifExists? 'only'? qualifiedName
     (renaming | columnChange (',' columnChange)*)                                 #alterTable
+  | 'alter' 'view' ifExists? qualifiedName 'rename' 'to' identifier               #renameView
   | 'drop' (view='view' | 'table') ifExists? qualifiedNames
     (cascade='cascade' | 'restrict')?                                             #dropRelation
   | 'truncate' 'table'? qualifiedNames (('restart' | 'continue') 'identity')?
@@ -31,6 +32,7 @@ statement
     'to' ('stdout' | file=string) copyOptions                                     #copyTo
   | 'explain' (optionList | analyze='analyze'? 'verbose'?) statement              #explain
   | sessionStatement                                                              #session
+  | accessStatement                                                               #access
   ;
 
 sessionStatement
@@ -56,9 +58,46 @@ sessionStatement
   | (move='move' | 'fetch') ('next' | 'forward')? (NUMBER | all='all')?
     ('from' | 'in')? identifier                                                   #fetch
   | 'close' ('all' | identifier)                                                  #close
-  | (create='create' | 'alter') ('user' | 'role') identifier 'with'? userOption*  #defineUser
-  | 'drop' ('user' | 'role') ifExists? identifier (',' identifier)*               #dropUser
   ;
+
+accessStatement
+  : 'create' kind=('user' | 'role' | 'group') identifier 'with'?
+    (userOption | membershipOption)*                                              #createUser
+  | 'alter' ('user' | 'role') roleName 'with'? userOption*                        #alterUser
+  | 'drop' ('user' | 'role' | 'group') ifExists? identifier (',' identifier)*     #dropUser
+  | 'grant' privileges 'on' grantTarget grantees                                  #grant
+  | 'revoke' grantOption? privileges 'on' grantTarget revokees                    #grant
+  | 'grant' roles=roleNames 'to' members=roleNames
+    ('with' admin='admin' 'option')?                                              #grantRole
+  | revoke='revoke' (admin='admin' 'option' 'for')? roles=roleNames
+    'from' members=roleNames ('cascade' | 'restrict')?                            #grantRole
+  | 'alter' 'default' 'privileges' defaultScope*
+    ( 'grant' privileges 'on' kind=('tables' | 'schemas') grantees
+    | 'revoke' grantOption? privileges 'on' kind=('tables' | 'schemas') revokees
+    )                                                                             #alterDefaults
+  | 'alter' (kind=('table' | 'view') ifExists? 'only'? | kind=('schema' | 'database'))
+    qualifiedName 'owner' 'to' roleName                                           #alterOwner
+  | 'reassign' 'owned' 'by' roleNames 'to' roleName                               #reassignOwned
+  | 'drop' 'owned' 'by' roleNames (cascade='cascade' | 'restrict')?               #dropOwned
+  | 'comment' 'on' kind=('table' | 'view' | 'column' | 'schema' | 'database' | 'role')
+    qualifiedName 'is' (string | 'null')                                          #comment
+  ;
+
+privileges: 'all' 'privileges'? | privilege (',' privilege)*;
+privilege: ('select' | 'create' | 'references' | identifier) nameList?;
+
+grantTarget
+  : all='all' 'tables' 'in' kind='schema' qualifiedNames
+  | kind=('table' | 'schema' | 'database')? qualifiedNames
+  ;
+
+grantOption: 'grant' 'option' 'for';
+grantees: 'to' 'group'? roleNames (withOption='with' 'grant' 'option')?;
+revokees: 'from' 'group'? roleNames (cascade='cascade' | 'restrict')?;
+defaultScope: 'for' ('role' | 'user') roleNames | 'in' 'schema' identifier (',' identifier)*;
+membershipOption: (in='in' ('role' | 'group') | 'role' | 'user' | admin='admin') roleNames;
+roleNames: roleName (',' roleName)*;
+roleName: identifier | 'current_user' | 'current_role' | session='session_user';
 
 ifExists: 'if' 'exists';
 ifNotExists: 'if' 'not' 'exists';
@@ -109,7 +148,7 @@ transactionModes: transactionMode (','? transactionMode)*;
 transactionMode: 'isolation' 'level' isolationLevel | accessMode | 'not'? 'deferrable';
 isolationLevel: 'serializable' | 'repeatable' 'read' | 'read' ('committed' | 'uncommitted');
 accessMode: 'read' (only='only' | 'write');
-userOption: 'encrypted'? 'password' string | accessMode | IDENTIFIER;
+userOption: 'encrypted'? 'password' string | accessMode | 'granted' 'only' | IDENTIFIER;
 
 // Queries
 
@@ -306,6 +345,7 @@ string: STRING | ESCAPE_STRING | DOLLAR_STRING;
 
 // Names
 
+wholeName: qualifiedName EOF;
 qualifiedNames: qualifiedName (',' qualifiedName)*;
 qualifiedName: identifier ('.' label)*;
 nameList: '(' identifier (',' identifier)* ')';
@@ -329,6 +369,8 @@ unreservedKeyword
   | 'stdout' | 'ties' | 'transaction' | 'truncate' | 'unbounded' | 'uncommitted' | 'unknown'
   | 'unlisten' | 'vacuum' | 'varying' | 'view' | 'within' | 'without' | 'work' | 'write' | 'year'
   | 'zone'
+  | 'admin' | 'comment' | 'database' | 'grant' | 'granted' | 'option' | 'owned' | 'owner'
+  | 'privileges' | 'reassign' | 'revoke' | 'schemas' | 'tables'
   ;
 
 // Valid as the name of a column, but not of a function or a type.

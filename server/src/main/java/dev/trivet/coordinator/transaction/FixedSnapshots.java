@@ -69,6 +69,7 @@ final class FixedSnapshots {
         tables,
         fixed.views(),
         fixed.users(),
+        fixed.database(),
         maps,
         fixed.runningLoads(),
         fixed.loadHistory(),

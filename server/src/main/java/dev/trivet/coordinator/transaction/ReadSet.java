@@ -4,12 +4,14 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +25,7 @@ import java.util.Set;
 final class ReadSet {
   private final Set<Precondition> preconditions = new LinkedHashSet<>();
 
-  /** By table id, which a rename keeps. */
+  /** By relation id, which a rename keeps. */
   private final Map<Long, Long> firstReadVersions = new HashMap<>();
 
   /** What each committed name denoted when this transaction first queried that relation. */
@@ -51,8 +53,13 @@ final class ReadSet {
         .findAny();
   }
 
-  Optional<String> findTableName(long tableId) {
-    return findTable(tableId).map(Table::name);
+  /** Returns the name of a relation before this transaction's changes. */
+  Optional<String> findCommittedName(long relationId) {
+    return statementState.findRelation(relationId).map(StoredRelation::name);
+  }
+
+  void addPrecondition(Precondition precondition) {
+    preconditions.add(precondition);
   }
 
   Optional<Precondition> requireDefinition(long tableId) {
@@ -69,29 +76,21 @@ final class ReadSet {
   }
 
   /**
-   * Records a query of {@code relationNames}, and through views of their tables. The names are
-   * those of {@code visibleState}, which has this transaction's changes.
+   * Records a query of {@code relationIds}, and through views of their tables. The views are those
+   * of {@code visibleState}, which has this transaction's changes.
    */
-  void recordReads(Collection<String> relationNames, CatalogState visibleState) {
-    Set<String> readNames = new HashSet<>();
-    collectSources(relationNames, visibleState.views(), readNames);
-    for (String name : readNames) {
-      Table table = visibleState.tables().get(name);
-      if (table != null) {
-        firstReadVersions.putIfAbsent(table.id(), statementState.version());
-        findTableName(table.id()).ifPresent(this::recordRelation);
-      } else if (visibleState.views().containsKey(name)) {
-        recordRelation(name);
-      }
+  void recordReads(Collection<Long> relationIds, CatalogState visibleState) {
+    for (StoredRelation source : collectSources(relationIds, visibleState)) {
+      firstReadVersions.putIfAbsent(source.id(), statementState.version());
+      findCommittedName(source.id()).ifPresent(this::recordRelation);
     }
   }
 
-  boolean readsOnlyCommittedRows(Collection<String> relationNames, CatalogState visibleState) {
-    Set<String> sourceNames = new HashSet<>();
-    collectSources(relationNames, visibleState.views(), sourceNames);
-    return sourceNames.stream()
-        .map(visibleState.tables()::get)
-        .allMatch(table -> table == null || table.rowsVersion() <= statementState.version());
+  boolean readsOnlyCommittedRows(Collection<Long> relationIds, CatalogState visibleState) {
+    return collectSources(relationIds, visibleState).stream()
+        .noneMatch(
+            source ->
+                source instanceof Table table && table.rowsVersion() > statementState.version());
   }
 
   private void recordRelation(String name) {
@@ -108,7 +107,7 @@ final class ReadSet {
   /** Requires the rows as of the first query of the table: a later query may copy none of them. */
   void requireRows(long tableId) {
     long version = firstReadVersions.getOrDefault(tableId, statementState.version());
-    findTableName(tableId)
+    findCommittedName(tableId)
         .ifPresent(
             name -> {
               requireDefinition(tableId);
@@ -162,13 +161,17 @@ final class ReadSet {
             .toList());
   }
 
-  private static void collectSources(
-      Collection<String> names, Map<String, View> views, Set<String> sourceNames) {
-    for (String name : names) {
-      View view = views.get(name);
-      if (sourceNames.add(name) && view != null) {
-        collectSources(view.dependencies(), views, sourceNames);
+  private static Collection<StoredRelation> collectSources(
+      Collection<Long> relationIds, CatalogState state) {
+    Map<Long, StoredRelation> sources = new HashMap<>();
+    Deque<StoredRelation> pending = new ArrayDeque<>();
+    relationIds.forEach(id -> state.findRelation(id).ifPresent(pending::add));
+    while (!pending.isEmpty()) {
+      StoredRelation source = pending.remove();
+      if (sources.putIfAbsent(source.id(), source) == null && source instanceof View view) {
+        view.dependencyIds().forEach(id -> state.findRelation(id).ifPresent(pending::add));
       }
     }
+    return sources.values();
   }
 }

@@ -300,7 +300,8 @@ public final class RowChange {
         source.deletionLoads(),
         source.statistics().withHiddenColumns(loads.size()),
         source.rowsVersion(),
-        source.alterationCount());
+        source.alterationCount(),
+        source.properties());
   }
 
   private Load startLoad(LoadDefinition definition) {

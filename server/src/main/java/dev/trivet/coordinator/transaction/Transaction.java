@@ -5,6 +5,8 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.ObjectEdit;
+import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
@@ -90,16 +92,24 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
-  /** Records that the current statement queries {@code relationNames} of its {@code snapshot}. */
-  public void recordReads(Collection<String> relationNames, CatalogSnapshot snapshot) {
+  /** Records that the current statement queries {@code relationIds} of its {@code snapshot}. */
+  public void recordReads(Collection<Long> relationIds, CatalogSnapshot snapshot) {
     hasQueried = true;
-    getReadSet().recordReads(relationNames, snapshot.getState());
+    getReadSet().recordReads(relationIds, snapshot.getState());
   }
 
   /** Returns whether this transaction has changed no rows that a query of these relations reads. */
-  public boolean readsOnlyCommittedRows(
-      Collection<String> relationNames, CatalogSnapshot snapshot) {
-    return getReadSet().readsOnlyCommittedRows(relationNames, snapshot.getState());
+  public boolean readsOnlyCommittedRows(Collection<Long> relationIds, CatalogSnapshot snapshot) {
+    return getReadSet().readsOnlyCommittedRows(relationIds, snapshot.getState());
+  }
+
+  /** Returns the current statement's snapshot without this transaction's changes. */
+  public CatalogState getCommittedState() {
+    return getReadSet().getStatementState();
+  }
+
+  public void addPrecondition(Precondition precondition) {
+    getReadSet().addPrecondition(precondition);
   }
 
   /** Fails the commit if the user loses a right that the current statement sees. */
@@ -124,18 +134,18 @@ public final class Transaction implements AutoCloseable {
     return labeledLoads;
   }
 
-  public Table createTable(String name, TableLayout layout) {
+  public Table createTable(String name, TableLayout layout, ObjectProperties properties) {
     checkOpen();
     requireReadRelation(name);
     long tableId = transactions.reserveId(List.of());
-    stageChange(new Change.CreateTable(tableId, name, layout));
-    return Table.createEmpty(tableId, name, layout);
+    stageChange(new Change.CreateTable(tableId, name, layout, properties));
+    return Table.createEmpty(tableId, name, layout).withProperties(properties);
   }
 
   /** Drops a table and, with {@code cascade}, the views that depend on it. */
   public void dropTable(long tableId, boolean cascade) {
     getReadSet().requireRows(tableId);
-    readSet.findTableName(tableId).ifPresent(readSet::requireRelationAndDependents);
+    readSet.findCommittedName(tableId).ifPresent(readSet::requireRelationAndDependents);
     stageChange(new Change.DropTable(tableId, cascade));
   }
 
@@ -147,7 +157,7 @@ public final class Transaction implements AutoCloseable {
   /** Stages a change of the table's definition. The caller adapts the views that read the table. */
   public void alterTable(long tableId, Change change) {
     getReadSet().requireDefinition(tableId);
-    readSet.findTableName(tableId).ifPresent(readSet::requireRelationAndDependents);
+    readSet.findCommittedName(tableId).ifPresent(readSet::requireRelationAndDependents);
     if (change instanceof Change.DropColumn) {
       // This transaction may have copied the column, but not its values in rows committed since.
       readSet.requireRows(tableId);
@@ -169,16 +179,46 @@ public final class Transaction implements AutoCloseable {
   }
 
   public void createView(View view, boolean replace) {
-    view.dependencies().forEach(getReadSet()::requireRelation);
+    view.dependencyIds().forEach(this::requireRelation);
     if (replace) {
-      getReadSet().requireRelationAndDependents(view.name());
+      requireViewAndDependents(view);
     }
     stageChange(new Change.CreateView(view, replace));
   }
 
-  public void dropView(String name, boolean cascade) {
-    getReadSet().requireRelationAndDependents(name);
-    stageChange(new Change.DropView(name, cascade));
+  public void dropView(View view, boolean cascade) {
+    requireViewAndDependents(view);
+    stageChange(new Change.DropView(view.name(), cascade));
+  }
+
+  public void renameView(View view, String newName) {
+    requireViewAndDependents(view);
+    requireReadRelation(newName);
+    editObjects(List.of(new ObjectEdit.RenameView(view.id(), newName)));
+  }
+
+  public void editObjects(List<? extends ObjectEdit> edits) {
+    if (!edits.isEmpty()) {
+      stageChange(new Change.EditObjects(List.copyOf(edits)));
+    }
+  }
+
+  /** Fails the commit if another transaction alters, replaces or drops the relation. */
+  public void requireRelation(long relationId) {
+    getReadSet().findCommittedName(relationId).ifPresent(readSet::requireRelation);
+  }
+
+  /** Fails the commit if another transaction changes the owner of the object. */
+  public void requireOwner(long objectId) {
+    getCommittedState()
+        .findObject(objectId)
+        .ifPresent(
+            object -> addPrecondition(new Precondition.SameOwner(objectId, object.getOwnerId())));
+  }
+
+  private void requireViewAndDependents(View view) {
+    readSet.requireRelationAndDependents(
+        getReadSet().findCommittedName(view.id()).orElse(view.name()));
   }
 
   /** Creates a user or, with {@code replace}, alters an existing one. */
@@ -236,7 +276,7 @@ public final class Transaction implements AutoCloseable {
   /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
   public RowChange beginRowChange(Table table, DeletionQueries queries) {
     getReadSet().requireDefinition(table.id());
-    readSet.findTableName(table.id()).ifPresent(readSet::requireReadRelation);
+    readSet.findCommittedName(table.id()).ifPresent(readSet::requireReadRelation);
     boolean hasFixedSnapshot = repeatableRead && (hasQueried || !stagedChanges.isEmpty());
     CompactionBarrier barrier = transactions.getBarrier(table);
     Optional<LoadRecord> firstChange =

@@ -10,7 +10,4 @@ public sealed interface Alteration {
 
   /** RENAME COLUMN. */
   record RenameColumn(String name, String newName) implements Alteration {}
-
-  /** RENAME TO. */
-  record RenameTable(String newName) implements Alteration {}
 }

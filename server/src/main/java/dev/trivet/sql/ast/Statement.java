@@ -1,5 +1,7 @@
 package dev.trivet.sql.ast;
 
+import dev.trivet.catalog.ObjectKind;
+import dev.trivet.catalog.Privilege;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -61,12 +63,13 @@ public sealed interface Statement {
       String queryText)
       implements Statement {}
 
-  /** DROP TABLE. */
-  record DropTable(List<QualifiedName> tables, boolean ifExists, boolean cascade)
+  /** ALTER TABLE or ALTER VIEW with RENAME TO. */
+  record RenameRelation(ObjectKind kind, QualifiedName name, boolean ifExists, String newName)
       implements Statement {}
 
-  /** DROP VIEW. */
-  record DropView(List<QualifiedName> views, boolean ifExists, boolean cascade)
+  /** DROP TABLE or DROP VIEW. */
+  record DropRelations(
+      ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements Statement {}
 
   /** TRUNCATE. */
@@ -155,14 +158,63 @@ public sealed interface Statement {
   /** EXPLAIN of a statement that runs a query. */
   record Explain(Statement statement, boolean analyze, boolean json) implements Statement {}
 
-  /** CREATE USER or CREATE ROLE. */
-  record CreateUser(String name, UserOptions options) implements Statement {}
+  /** CREATE USER or CREATE ROLE. Its options IN ROLE, ROLE and ADMIN become {@code grants}. */
+  record CreateUser(String name, UserOptions options, List<GrantRole> grants)
+      implements Statement {}
 
   /** ALTER USER or ALTER ROLE. */
-  record AlterUser(String name, UserOptions options) implements Statement {}
+  record AlterUser(RoleName name, UserOptions options) implements Statement {}
 
   /** DROP USER or DROP ROLE. */
   record DropUser(List<String> names, boolean ifExists) implements Statement {}
+
+  /**
+   * GRANT or REVOKE on the objects {@code names}, or with {@code allTables} on the relations of
+   * these schemas.
+   */
+  record Grant(
+      ObjectKind kind, List<QualifiedName> names, boolean allTables, PrivilegeChange change)
+      implements Statement {}
+
+  /** GRANT or REVOKE of membership. A REVOKE with {@code adminOption} removes only that option. */
+  record GrantRole(
+      boolean revoke, List<RoleName> roles, List<RoleName> members, boolean adminOption)
+      implements Statement {}
+
+  /** An empty {@code owners} means the current user, and an empty {@code schemas} all schemas. */
+  record AlterDefaultPrivileges(
+      List<RoleName> owners, List<String> schemas, ObjectKind kind, PrivilegeChange change)
+      implements Statement {}
+
+  /** ALTER ... OWNER TO. */
+  record AlterOwner(ObjectKind kind, QualifiedName name, boolean ifExists, RoleName owner)
+      implements Statement {}
+
+  /** REASSIGN OWNED. */
+  record ReassignOwned(List<RoleName> roles, RoleName owner) implements Statement {}
+
+  /** DROP OWNED. */
+  record DropOwned(List<RoleName> roles, boolean cascade) implements Statement {}
+
+  /**
+   * COMMENT ON an object, or on {@code columnName} of a relation. A null {@code text} removes it.
+   */
+  record Comment(
+      ObjectKind kind, QualifiedName name, @Nullable String columnName, @Nullable String text)
+      implements Statement {}
+
+  /**
+   * What a GRANT or a REVOKE does to each of its objects.
+   *
+   * @param privileges empty for ALL
+   * @param grantOption WITH GRANT OPTION, or in a REVOKE, GRANT OPTION FOR
+   */
+  record PrivilegeChange(
+      boolean revoke,
+      List<Privilege> privileges,
+      List<RoleName> grantees,
+      boolean grantOption,
+      boolean cascade) {}
 
   /** One entry of the column list of CREATE TABLE. */
   sealed interface TableElement {}
@@ -197,10 +249,18 @@ public sealed interface Statement {
    */
   record TransactionModes(@Nullable String isolationLevel, @Nullable Boolean readOnly) {}
 
-  /** PASSWORD, READ ONLY or READ WRITE, and [NO]SUPERUSER. A null component was not specified. */
+  /** The options of a role. A null component was not specified. */
   record UserOptions(
       @Nullable String password,
-      @Nullable Boolean readOnly,
+      @Nullable TableAccess tableAccess,
       @Nullable Boolean superuser,
-      @Nullable Boolean noLogin) {}
+      @Nullable Boolean noLogin,
+      @Nullable Boolean noInherit) {}
+
+  /** What a role may do with all tables, besides its grants. */
+  enum TableAccess {
+    READ_ONLY,
+    READ_WRITE,
+    GRANTED_ONLY
+  }
 }

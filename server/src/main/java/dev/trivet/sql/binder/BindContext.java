@@ -15,10 +15,8 @@ import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -33,11 +31,11 @@ final class BindContext {
   private final StatementSettings settings;
   private final Typing typing;
   private final PlanContext plans;
-  private final Set<String> relationNames = new HashSet<>();
+  private final Set<Long> relationIds = new HashSet<>();
   private final WrittenForms writtenForms = new WrittenForms();
   private final ExpressionMatcher matcher;
   private final List<Column> references = new ArrayList<>();
-  private final Map<List<String>, Set<Integer>> relationPositions = new HashMap<>();
+  private final List<RelationUse> relationUses = new ArrayList<>();
   private BiFunction<Table, Relation, Relation> tableEditor = (_, relation) -> relation;
   private @Nullable View currentView;
   private int nestingDepth;
@@ -85,13 +83,17 @@ final class BindContext {
   }
 
   /** Returns the modifiable set of tables and views that the statement has named so far. */
-  Set<String> getRelationNames() {
-    return relationNames;
+  Set<Long> getRelationIds() {
+    return relationIds;
   }
 
-  /** Returns the modifiable set of the positions at which a view's text names a relation. */
-  Set<Integer> getRelationPositions(View view, String name) {
-    return relationPositions.computeIfAbsent(List.of(view.name(), name), _ -> new HashSet<>());
+  /** Returns the modifiable list of the references bound so far, also those in views. */
+  List<RelationUse> getRelationUses() {
+    return relationUses;
+  }
+
+  NameResolver getResolver() {
+    return new NameResolver(snapshot, session.getAccess(), session.getVirtualTables());
   }
 
   /** Changes the columns that names can refer to in each table, without changing its scan. */

@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
@@ -8,7 +9,6 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
-import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
@@ -20,16 +20,28 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 
-/** Binds one statement. */
+/** Binds one statement, and returns no plan that needs a privilege which the session lacks. */
 public final class Binder {
   private final BindContext context;
+  private final boolean checksPrivileges;
 
   public Binder(CatalogSnapshot snapshot, SessionContext session, Parameters parameters) {
-    this(new BindContext(snapshot, session, parameters, false));
+    this(new BindContext(snapshot, session, parameters, false), true);
   }
 
+  /** Binds a statement again, whose privileges the first binding has checked. */
   Binder(BindContext context) {
+    this(context, false);
+  }
+
+  private Binder(BindContext context, boolean checksPrivileges) {
     this.context = context;
+    this.checksPrivileges = checksPrivileges;
+  }
+
+  /** Returns a binder for plans that never run. As in PostgreSQL, they need no table privilege. */
+  public Binder forDescription() {
+    return new Binder(context, false);
   }
 
   public BoundQuery bindQuery(Query query) {
@@ -83,7 +95,8 @@ public final class Binder {
   }
 
   public BoundInsert bindInsert(Statement.Insert insert) {
-    Table table = resolveTable(insert.table());
+    Table table = context.getResolver().getTable(insert.table());
+    context.getRelationUses().add(new RelationUse(table, Privilege.INSERT, null, 0));
     Relation rows = new InsertBinder(context, table, insert).bindRows();
     return new BoundInsert(
         table,
@@ -125,9 +138,12 @@ public final class Binder {
     return DeclaredTypes.deriveTypes(rows.plan(), rows.columns(), context.getTyping());
   }
 
-  /** Returns the stored table that a statement changes. */
-  public Table resolveTable(QualifiedName name) {
-    return new RelationBinder(context).resolveTable(name);
+  private void checkPrivileges() {
+    if (checksPrivileges) {
+      context
+          .getRelationUses()
+          .forEach(use -> use.checkPrivilege(context.getSession().getAccess()));
+    }
   }
 
   /**
@@ -136,6 +152,7 @@ public final class Binder {
   public Constant bindConstant(SqlExpression syntax, DataType type) {
     ExpressionBinder binder = new ExpressionBinder(context, Scope.EMPTY, "an argument list");
     Expression value = binder.bind(syntax);
+    checkPrivileges();
     return binder.evaluate(
         type.equals(DataType.UNKNOWN)
             ? value
@@ -154,6 +171,7 @@ public final class Binder {
 
   private BoundQuery createBoundQuery(
       PlanNode root, Relation relation, Function<Binder, BoundQuery> bindStatement) {
+    checkPrivileges();
     PlanProperties.checkDepth(root);
     return new BoundQuery(
         root,
@@ -161,7 +179,7 @@ public final class Binder {
         DeclaredTypes.deriveTypes(root, relation.columns(), context.getTyping()),
         relation.names(),
         context.getPlans().getAllocator(),
-        Set.copyOf(context.getRelationNames()),
+        Set.copyOf(context.getRelationIds()),
         !context.getPlans().isGuarded()
                 && (context.getPlans().hasUnguardedSubquery()
                     || ErrorDeferral.isApplicable(relation.plan()))

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultColumns the client's columns: distinct outputs of {@code root}
  * @param declaredTypes the type of each result column in PostgreSQL, which omits inferred modifiers
  * @param names the client's name for each result column
- * @param relationNames the tables and views that the text names directly, on which a view depends
+ * @param relationIds the tables and views that the text names directly, on which a view depends
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
  *     needs, runs slower plans in which it cannot
  */
@@ -25,5 +25,5 @@ public record BoundQuery(
     List<DataType> declaredTypes,
     List<String> names,
     ColumnAllocator allocator,
-    Set<String> relationNames,
+    Set<Long> relationIds,
     @Nullable GuardedRetry guardedQuery) {}

@@ -17,7 +17,7 @@ import java.util.Map;
  * form <code>{a,b}</code> without quoted elements. Any other statement is refused them.
  */
 final class CatalogArrays {
-  /** No array in the catalog has more elements. */
+  /** No array in the catalog has more elements, except an ACL. */
   static final int MAX_ELEMENT_COUNT = 8;
 
   private static final String LENGTH =

@@ -5,6 +5,7 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.sql.ast.TypeName;
 import dev.trivet.sql.parser.SqlParser;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Expands the functions whose SQL bodies {@link VirtualTables} supplies. */
@@ -21,12 +22,29 @@ final class CatalogFunctions {
         .getSession()
         .getVirtualTables()
         .findFunctionBody(name, arguments.size())
-        .map(body -> expandBody(body, arguments));
+        .map(body -> expandBody(body, createScope(name, arguments)));
+  }
+
+  private Scope createScope(String name, List<Expression> arguments) {
+    Scope scope = Scope.ofFunction(arguments);
+    return context
+        .getSession()
+        .getVirtualTables()
+        .findFunctionTable(name, arguments)
+        .map(table -> new RelationBinder(context).bindVirtualTable(table, false))
+        .map(
+            rows ->
+                scope.withCommonTables(
+                    Map.of("call_rows", Relation.of(context.getPlans().share(rows.plan())))))
+        .orElse(scope);
   }
 
   Expression expandBody(String body, List<Expression> arguments) {
-    ExpressionBinder binder =
-        new ExpressionBinder(context, Scope.ofFunction(arguments), "a catalog function");
+    return expandBody(body, Scope.ofFunction(arguments));
+  }
+
+  private Expression expandBody(String body, Scope scope) {
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "a catalog function");
     return Expressions.checkSize(binder.bind(SqlParser.parseExpression(body)));
   }
 

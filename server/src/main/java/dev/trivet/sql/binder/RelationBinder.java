@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
@@ -22,14 +23,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves a relation name: to a CTE, a table of {@code pg_catalog}, or a stored table or view. */
 final class RelationBinder {
-  static final String USER_SCHEMA = "public";
-  private static final String CATALOG_SCHEMA = "pg_catalog";
 
   /** A row's own constants and lists, and its references to shared constants in three plans. */
   private static final long VIRTUAL_ROW_BYTES = 256;
@@ -43,7 +41,7 @@ final class RelationBinder {
   }
 
   Source bind(QualifiedName identifier, Scope scope) {
-    QualifiedName name = resolveName(context.getSnapshot(), identifier);
+    QualifiedName name = NameResolver.truncateName(identifier);
     context.getPlans().countTable();
     Relation commonTable =
         name.schema() == null
@@ -56,77 +54,56 @@ final class RelationBinder {
         // PostgreSQL materializes a CTE with a second use.
         List.of(commonTable, use).forEach(context.getTyping().getBarriers()::addColumns);
       }
-      return createSource(use, null, name);
+      return createSource(use, null, name.name());
     }
-    Optional<VirtualTable> virtual = findVirtualTable(name);
+    Optional<VirtualTable> virtual = context.getResolver().findVirtualTable(name);
     if (virtual.isPresent()) {
-      String schema = Objects.requireNonNullElse(name.schema(), CATALOG_SCHEMA);
-      if (schema.equals(CATALOG_SCHEMA)) {
+      String schema = Objects.requireNonNullElse(name.schema(), NameResolver.CATALOG_SCHEMA);
+      if (schema.equals(NameResolver.CATALOG_SCHEMA)) {
         context.markCatalogRead();
       }
       return createSource(
-          bindVirtualTable(virtual.get(), name.name().equals("pg_settings")), schema, name);
+          bindVirtualTable(virtual.get(), name.name().equals("pg_settings")), schema, name.name());
     }
-    Relation relation =
-        findView(name).map(this::bindView).orElseGet(() -> bindTable(resolveTable(name)));
-    context.getRelationNames().add(name.name());
+    return bindStoredRelation(identifier);
+  }
+
+  private Source bindStoredRelation(QualifiedName name) {
+    View reader = context.findCurrentView().orElse(null);
+    NameResolver resolver = context.getResolver();
+    StoredRelation stored;
+    String writtenName;
+    if (reader == null) {
+      stored = resolver.getRelation(name);
+      writtenName = stored.name();
+      context.getRelationIds().add(stored.id());
+    } else {
+      writtenName = Identifiers.resolveName(name.name(), reader.dependencies()::contains);
+      stored =
+          resolver.findDependency(reader, writtenName).orElseGet(() -> resolver.getRelation(name));
+    }
     context
-        .findCurrentView()
-        .ifPresent(view -> context.getRelationPositions(view, name.name()).add(name.position()));
-    return createSource(relation, USER_SCHEMA, name);
-  }
-
-  static QualifiedName resolveName(CatalogSnapshot snapshot, QualifiedName identifier) {
-    String name =
-        Identifiers.resolveName(
-            identifier.name(),
-            whole -> snapshot.findTable(whole).isPresent() || snapshot.findView(whole).isPresent());
-    return new QualifiedName(identifier.schema(), name, identifier.position());
-  }
-
-  Table resolveTable(QualifiedName identifier) {
-    QualifiedName name = resolveName(context.getSnapshot(), identifier);
-    if (findView(name).isPresent() || findVirtualTable(name).isPresent()) {
-      throw new SqlException(
-          SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a stored table", name.position());
-    }
-    return context
-        .getSnapshot()
-        .findTable(name.name())
-        .filter(_ -> isInUserSchema(name))
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_TABLE,
-                    "relation \"" + name + "\" does not exist",
-                    name.position()));
-  }
-
-  static boolean isInUserSchema(QualifiedName name) {
-    return name.schema() == null || name.schema().equals(USER_SCHEMA);
-  }
-
-  private Optional<View> findView(QualifiedName name) {
-    return context.getSnapshot().findView(name.name()).filter(_ -> isInUserSchema(name));
-  }
-
-  private Optional<VirtualTable> findVirtualTable(QualifiedName name) {
-    return context
-        .getSession()
-        .getVirtualTables()
-        .findTable(Objects.requireNonNullElse(name.schema(), CATALOG_SCHEMA), name.name());
+        .getRelationUses()
+        .add(new RelationUse(stored, Privilege.SELECT, reader, name.position()));
+    Relation relation =
+        switch (stored) {
+          case Table table -> bindTable(table);
+          case View view -> bindView(view);
+        };
+    return createSource(
+        relation, context.getSnapshot().getState().getSchema(stored).name(), writtenName);
   }
 
   private Relation bindTable(Table table) {
     Relation rows = bindScan(table, table.layout());
     return context.editTable(
-        table, rows.selectFirstColumns(getVisibleCount(table.name(), rows.columns().size())));
+        table, rows.selectFirstColumns(getVisibleCount(table, rows.columns().size())));
   }
 
-  private int getVisibleCount(String relationName, int columnCount) {
+  private int getVisibleCount(StoredRelation relation, int columnCount) {
     return context
         .findCurrentView()
-        .map(reader -> reader.visibleColumnCounts().get(relationName))
+        .flatMap(reader -> reader.findVisibleColumnCount(relation.id()))
         .orElse(columnCount);
   }
 
@@ -144,11 +121,10 @@ final class RelationBinder {
         new PlanNode.Scan(table.id(), table.name(), columns, Constant.TRUE, List.of(), outputs));
   }
 
-  /** The statement depends on the view, and not directly on what the view reads. */
   Relation bindView(View view) {
-    Set<String> directNames = Set.copyOf(context.getRelationNames());
+
     Relation relation = context.bindInView(view, () -> bindViewText(view));
-    context.getRelationNames().retainAll(directNames);
+
     List<String> names = new ArrayList<>(view.columnNames());
     relation.names().stream().skip(names.size()).forEach(names::add);
     if (names.size() > relation.columns().size()) {
@@ -158,7 +134,7 @@ final class RelationBinder {
               .formatted(view.name(), names.size(), relation.columns().size()),
           0);
     }
-    int columnCount = getVisibleCount(view.name(), names.size());
+    int columnCount = getVisibleCount(view, names.size());
     return new Relation(
         relation.plan(),
         relation.columns().subList(0, columnCount),
@@ -179,7 +155,7 @@ final class RelationBinder {
         view, query, new QueryBinder(context).bindSource(query, Scope.EMPTY));
   }
 
-  private Relation bindVirtualTable(VirtualTable table, boolean listsSettings) {
+  Relation bindVirtualTable(VirtualTable table, boolean listsSettings) {
     List<Column> columns = new ArrayList<>();
     for (String name : table.columnNames()) {
       columns.add(context.getPlans().allocate(name, table.columnTypes().get(columns.size())));
@@ -214,9 +190,8 @@ final class RelationBinder {
     return bound;
   }
 
-  private static Source createSource(
-      Relation relation, @Nullable String schema, QualifiedName name) {
+  private static Source createSource(Relation relation, @Nullable String schema, String name) {
     Source source = Source.of(relation);
-    return source.withNamespace(source.namespace().nameTable(schema, name.name()));
+    return source.withNamespace(source.namespace().nameTable(schema, name));
   }
 }

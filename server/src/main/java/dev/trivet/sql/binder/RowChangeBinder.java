@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
@@ -15,6 +16,7 @@ import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
 import dev.trivet.storage.HiddenColumn;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,13 +43,13 @@ record RowChangeBinder(BindContext context, Table table) {
    */
   Relation bindChange(Statement.ChangeRows change) {
     Scope outer = new QueryBinder(context).bindCommonTables(change.commonTables(), Scope.EMPTY);
-    Relation target = bindTarget();
+    Relation target = bindTarget(change.isUpdate() ? Privilege.UPDATE : Privilege.DELETE);
     Relation visible = target.selectFirstColumns(table.layout().columns().size());
     String alias = change.alias();
     Namespace names =
         Namespace.of(visible.names(), visible.columns())
             .nameTable(
-                alias == null ? RelationBinder.USER_SCHEMA : null,
+                alias == null ? context.getSnapshot().getState().getSchema(table).name() : null,
                 alias == null ? table.name() : alias);
     PlanBuilder builder = new PlanBuilder(context.getPlans(), target.plan());
     boolean hasJoin = !change.from().isEmpty();
@@ -61,13 +63,16 @@ record RowChangeBinder(BindContext context, Table table) {
       builder.addFilter(
           new ExpressionBinder(context, scope, "WHERE").bindCondition(change.where()));
     }
+    List<Expression> values = bindValues(change.assignments(), target, scope);
+    if (!Collections.disjoint(context.getReferencesFrom(0), target.columns())) {
+      context.getRelationUses().add(new RelationUse(table, Privilege.SELECT, null, 0));
+    }
     List<Column> address = getAddress(target);
     if (!change.isUpdate()) {
       return groupAddresses(
           hasJoin ? Plans.distinct(builder.getPlan(), address) : builder.getPlan(), address);
     }
-    List<Column> columns =
-        builder.addDistinctColumns(bindValues(change.assignments(), target, scope), target.names());
+    List<Column> columns = builder.addDistinctColumns(values, target.names());
     PlanNode plan = builder.getPlan();
     if (hasJoin) {
       plan =
@@ -79,7 +84,7 @@ record RowChangeBinder(BindContext context, Table table) {
 
   /** Returns the rows of the deletion load that withdraws a label. */
   Relation bindWithdrawal(long labelId) {
-    Relation target = bindTarget();
+    Relation target = bindTarget(Privilege.DELETE);
     Expression hasLabel =
         context
             .getTyping()
@@ -99,9 +104,10 @@ record RowChangeBinder(BindContext context, Table table) {
     return groupAddresses(rows.plan(), getAddress(rows));
   }
 
-  private Relation bindTarget() {
+  private Relation bindTarget(Privilege privilege) {
+    context.getRelationUses().add(new RelationUse(table, privilege, null, 0));
     context.getPlans().countTable();
-    context.getRelationNames().add(table.name());
+    context.getRelationIds().add(table.id());
     return new RelationBinder(context)
         .bindScan(table, HiddenColumn.extendLayout(table.layout(), HiddenColumn.COUNT));
   }

@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.AccessControl;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Statement;
 import java.time.Instant;
@@ -9,7 +10,10 @@ import java.util.Optional;
 
 /** The session values that a statement can read. The binder turns each into a constant. */
 public interface SessionContext {
+  /** Returns the value of {@code session_user}. */
   String getUserName();
+
+  AccessControl getAccess();
 
   String getDatabaseName();
 

@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.Schema;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Expression;
@@ -64,10 +65,11 @@ final class SessionFunctions {
                   createTimestamp(session.getTransactionStartTime()), DataType.TIMESTAMP);
           case "current_date" -> getCurrentDate();
           case "current_time", "localtime" -> throw SqlException.unsupported("type time", position);
-          case "current_user", "current_role", "session_user", "user" ->
-              createText(session.getUserName());
+          case "current_user", "current_role", "user" ->
+              createText(session.getAccess().getRole().name());
+          case "session_user" -> createText(session.getUserName());
           case "current_catalog", "current_database" -> createText(session.getDatabaseName());
-          case "current_schema" -> createText(RelationBinder.USER_SCHEMA);
+          case "current_schema" -> createText(Schema.PUBLIC_NAME);
           case "version" -> createText(session.getVersion());
           case "pg_backend_pid" -> Constant.ofLong(DataType.INTEGER, session.getProcessId());
           default -> null;

@@ -1,8 +1,7 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
-import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
@@ -24,21 +23,6 @@ import java.util.stream.IntStream;
 /** Checks and resolves the definitions of tables and views. */
 public final class TableDefinitions {
   private TableDefinitions() {}
-
-  /** Returns the catalog's name for a relation that a statement creates or drops. */
-  public static String getName(QualifiedName name, CatalogSnapshot snapshot) {
-    return getUnqualifiedName(RelationBinder.resolveName(snapshot, name));
-  }
-
-  private static String getUnqualifiedName(QualifiedName name) {
-    if (!RelationBinder.isInUserSchema(name)) {
-      throw new SqlException(
-          SqlState.INVALID_SCHEMA_NAME,
-          "schema \"" + name.schema() + "\" does not exist or holds only system tables",
-          name.position());
-    }
-    return name.name();
-  }
 
   /** A table that is only LIKE another takes its placement too, unless the statement has one. */
   public static TableDefinition define(
@@ -79,17 +63,8 @@ public final class TableDefinitions {
     return createDefinition(create.table(), columns, create.placement());
   }
 
-  public static View define(
-      Statement.CreateView create, BoundQuery query, CatalogSnapshot snapshot) {
-    return new View(
-        getName(create.view(), snapshot),
-        create.queryText(),
-        applyColumnNames(create.view(), create.columnNames(), query),
-        query.relationNames().stream().sorted().toList());
-  }
-
   /** Returns the index of each column that INSERT or COPY lists, or all if it lists none. */
-  public static List<Integer> findColumnIndexes(Table table, List<String> names) {
+  public static List<Integer> findColumnIndexes(StoredRelation table, List<String> names) {
     List<String> available = table.getColumnNames();
     return names.isEmpty()
         ? IntStream.range(0, available.size()).boxed().toList()
@@ -106,7 +81,8 @@ public final class TableDefinitions {
     }
   }
 
-  private static List<String> applyColumnNames(
+  /** Returns the column names of a relation that {@code query} defines. */
+  public static List<String> applyColumnNames(
       QualifiedName relation, List<String> aliases, BoundQuery query) {
     if (aliases.size() > query.names().size()) {
       throw new SqlException(
@@ -120,7 +96,7 @@ public final class TableDefinitions {
 
   private static TableDefinition createDefinition(
       QualifiedName table, List<ColumnLayout> columns, Statement.Placement placement) {
-    String name = Identifiers.truncateName(getUnqualifiedName(table));
+    String name = Identifiers.truncateName(table.name());
     if (columns.isEmpty()) {
       throw SqlException.unsupported("a table without columns", table.position());
     }

@@ -9,6 +9,7 @@ import dev.trivet.io.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
@@ -93,6 +94,11 @@ final class TableFunctions {
     }
     CatalogArrays catalog = new CatalogArrays(context, "unnest", array.position());
     Expression column = expressions.bind(array);
+    if (Expressions.findColumns(column).stream()
+        .anyMatch(source -> source.name().endsWith("acl"))) {
+      throw SqlException.unsupported(
+          "unnest of an ACL (use information_schema.table_privileges)", array.position());
+    }
     Relation elements =
         listValues(
             IntStream.rangeClosed(1, CatalogArrays.MAX_ELEMENT_COUNT)

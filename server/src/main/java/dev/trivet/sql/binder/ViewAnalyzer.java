@@ -7,41 +7,65 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
 import dev.trivet.sql.parser.TableReferences;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds how a change of {@code table} affects {@code view}, which is stored as text and reads it.
- */
-public record ViewAnalyzer(
-    CatalogSnapshot snapshot, SessionContext session, View view, Table table) {
-  /** Returns the view's text for the table's new name. */
-  public String renameTable(String newName) {
-    View source = unqualifyColumns();
+/** Finds how changes of the relations that {@code view} reads affect its text. */
+public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, View view) {
+  /** Returns the view's text with the current names of the relations that it reads. */
+  public String formatDefinition() {
+    List<String> formerNames = view.dependencies().stream().filter(this::isFormerName).toList();
+    if (formerNames.isEmpty()) {
+      return view.sql();
+    }
+    View source = view;
+    for (String name : formerNames) {
+      source = unqualifyColumns(source, name);
+    }
     BindContext context = createContext();
     Relation _ = new RelationBinder(context).bindView(source);
-    return TableReferences.renameTable(
-        source.sql(), context.getRelationPositions(source, table.name()), newName);
+    Set<Long> renamedIds =
+        formerNames.stream()
+            .flatMap(name -> view.findDependencyId(name).stream())
+            .collect(Collectors.toSet());
+    Map<Integer, String> newNames = new HashMap<>();
+    for (RelationUse use : context.getRelationUses()) {
+      if (source.equals(use.reader()) && renamedIds.contains(use.relation().id())) {
+        newNames.put(use.position(), use.relation().name());
+      }
+    }
+    return TableReferences.renameTables(source.sql(), newNames);
+  }
+
+  private boolean isFormerName(String writtenName) {
+    return view.findDependencyId(writtenName)
+        .flatMap(snapshot.getState()::findRelation)
+        .filter(relation -> !relation.name().equals(writtenName))
+        .isPresent();
   }
 
   /**
    * The old name becomes an alias, which a column name with a schema does not match. The schema
    * stays if the name would refer to another alias without it.
    */
-  private View unqualifyColumns() {
-    String sql = TableReferences.removeColumnSchemas(view.sql(), table.name());
-    View unqualified = view.renameDependency(table.name(), table.name(), sql);
-    return !sql.equals(view.sql()) && hasSamePlan(createContext(), unqualified)
+  private View unqualifyColumns(View source, String formerName) {
+    View unqualified =
+        source.withText(TableReferences.removeColumnSchemas(source.sql(), formerName));
+    return !unqualified.equals(source) && hasSamePlan(createContext(), unqualified)
         ? unqualified
-        : view;
+        : source;
   }
 
   /**
    * Returns whether the view has the same plan if the column gets {@code newName}, or is dropped
    * for null.
    */
-  public boolean isUnaffected(int columnIndex, @Nullable String newName) {
+  public boolean isUnaffected(Table table, int columnIndex, @Nullable String newName) {
     BindContext context = createContext();
     context.setTableEditor(
         (read, rows) ->

@@ -22,6 +22,11 @@ public interface VirtualTables {
     return Optional.empty();
   }
 
+  /** Returns the table that the body of a catalog function reads as {@code call_rows}, if any. */
+  default Optional<VirtualTable> findFunctionTable(String name, List<Expression> arguments) {
+    return Optional.empty();
+  }
+
   /** {@code rows} gives constants of exactly {@code columnTypes}, and is called once per use. */
   record VirtualTable(
       List<String> columnNames,

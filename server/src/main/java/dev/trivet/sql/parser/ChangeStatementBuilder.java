@@ -3,6 +3,7 @@ package dev.trivet.sql.parser;
 import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getQualifiedName;
 
+import dev.trivet.catalog.ObjectKind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Alteration;
@@ -38,6 +39,13 @@ final class ChangeStatementBuilder {
   }
 
   static Statement buildAlterTable(AlterTableContext alter) {
+    if (alter.renaming() != null && alter.renaming().oldName == null) {
+      return new Statement.RenameRelation(
+          ObjectKind.TABLE,
+          getQualifiedName(alter.qualifiedName()),
+          alter.ifExists() != null,
+          Tokens.getTruncatedName(alter.renaming().newName));
+    }
     return new Statement.AlterTable(
         getQualifiedName(alter.qualifiedName()),
         alter.ifExists() != null,
@@ -76,9 +84,7 @@ final class ChangeStatementBuilder {
   }
 
   private static Alteration buildRenaming(RenamingContext renaming) {
-    String newName = Tokens.getTruncatedName(renaming.newName);
-    return renaming.oldName == null
-        ? new Alteration.RenameTable(newName)
-        : new Alteration.RenameColumn(getName(renaming.oldName), newName);
+    return new Alteration.RenameColumn(
+        getName(renaming.oldName), Tokens.getTruncatedName(renaming.newName));
   }
 }

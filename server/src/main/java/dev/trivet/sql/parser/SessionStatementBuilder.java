@@ -3,8 +3,6 @@ package dev.trivet.sql.parser;
 import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getOptionalName;
 
-import dev.trivet.sql.Identifiers;
-import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.BeginContext;
@@ -13,9 +11,7 @@ import dev.trivet.sql.parser.PostgresParser.CloseContext;
 import dev.trivet.sql.parser.PostgresParser.CommitContext;
 import dev.trivet.sql.parser.PostgresParser.DeallocateContext;
 import dev.trivet.sql.parser.PostgresParser.DeclareContext;
-import dev.trivet.sql.parser.PostgresParser.DefineUserContext;
 import dev.trivet.sql.parser.PostgresParser.DiscardContext;
-import dev.trivet.sql.parser.PostgresParser.DropUserContext;
 import dev.trivet.sql.parser.PostgresParser.ExecuteContext;
 import dev.trivet.sql.parser.PostgresParser.ExpressionsContext;
 import dev.trivet.sql.parser.PostgresParser.FetchContext;
@@ -36,7 +32,6 @@ import dev.trivet.sql.parser.PostgresParser.StatementContext;
 import dev.trivet.sql.parser.PostgresParser.TransactionModeContext;
 import dev.trivet.sql.parser.PostgresParser.TransactionModesContext;
 import dev.trivet.sql.parser.PostgresParser.UnlistenContext;
-import dev.trivet.sql.parser.PostgresParser.UserOptionContext;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -48,18 +43,6 @@ final class SessionStatementBuilder {
   private static final Set<String> DISCARD_TARGETS = Set.of("ALL", "PLANS", "SEQUENCES", "TEMP");
 
   private SessionStatementBuilder() {}
-
-  /**
-   * Logins compare whole names, so a truncated name would not match the one that a client sends.
-   */
-  private static String getNewUserName(PostgresParser.IdentifierContext identifier) {
-    String name = getName(identifier);
-    if (!name.equals(Identifiers.truncateName(name))) {
-      throw SqlException.unsupported(
-          "a user name of more than 63 bytes", Tokens.getPosition(identifier));
-    }
-    return name;
-  }
 
   static Statement build(SessionStatementContext context) {
     return switch (context) {
@@ -109,12 +92,7 @@ final class SessionStatementBuilder {
             fetch.move != null);
       }
       case CloseContext close -> new Statement.CloseCursor(getOptionalName(close.identifier()));
-      case DefineUserContext user ->
-          user.create != null
-              ? new Statement.CreateUser(getNewUserName(user.identifier()), buildUserOptions(user))
-              : new Statement.AlterUser(getName(user.identifier()), buildUserOptions(user));
-      case DropUserContext drop ->
-          new Statement.DropUser(Tokens.getNames(drop.identifier()), drop.ifExists() != null);
+
       default -> throw Tokens.createSyntaxError(context.getStart());
     };
   }
@@ -180,30 +158,5 @@ final class SessionStatementBuilder {
       }
     }
     return new Statement.TransactionModes(isolationLevel, readOnly);
-  }
-
-  private static Statement.UserOptions buildUserOptions(DefineUserContext user) {
-    String password = null;
-    Boolean readOnly = null;
-    Boolean superuser = null;
-    Boolean noLogin = null;
-    if (user.create != null) {
-      noLogin = user.getChild(1).getText().equalsIgnoreCase("role");
-    }
-    for (UserOptionContext option : user.userOption()) {
-      String word = option.getStart().getText().toUpperCase(Locale.ROOT);
-      if (option.string() != null) {
-        password = StringLiterals.decode(option.string());
-      } else if (option.accessMode() != null) {
-        readOnly = option.accessMode().only != null;
-      } else if (word.equals("SUPERUSER") || word.equals("NOSUPERUSER")) {
-        superuser = word.equals("SUPERUSER");
-      } else if (word.equals("LOGIN") || word.equals("NOLOGIN")) {
-        noLogin = word.equals("NOLOGIN");
-      } else {
-        throw SqlException.unsupported("user option " + word, Tokens.getPosition(option));
-      }
-    }
-    return new Statement.UserOptions(password, readOnly, superuser, noLogin);
   }
 }

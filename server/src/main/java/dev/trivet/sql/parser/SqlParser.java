@@ -6,6 +6,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.io.TimeSlice;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
@@ -73,6 +74,19 @@ public final class SqlParser {
   public static SqlExpression parseExpression(String text) {
     QueryBody.SelectBlock block = (QueryBody.SelectBlock) parseQuery("SELECT " + text).body();
     return block.items().getFirst().expression();
+  }
+
+  /** Parses the name of a relation that is given as a string. */
+  public static QualifiedName parseQualifiedName(String text) {
+    CommonTokenStream tokens = tokenize(text, _ -> {});
+    try {
+      PostgresParser.QualifiedNameContext name =
+          createParser(tokens, PredictionMode.LL).wholeName().qualifiedName();
+      QualifiedName parsed = Tokens.getQualifiedName(name);
+      return new QualifiedName(parsed.schema(), parsed.name(), 0);
+    } catch (ParseCancellationException _) {
+      throw new SqlException(SqlState.INVALID_NAME, "invalid name syntax: \"" + text + "\"", 0);
+    }
   }
 
   static ScriptContext parseTree(String text) {

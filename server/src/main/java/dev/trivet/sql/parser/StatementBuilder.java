@@ -5,6 +5,7 @@ import static dev.trivet.sql.parser.Tokens.getNames;
 import static dev.trivet.sql.parser.Tokens.getPosition;
 import static dev.trivet.sql.parser.Tokens.getQualifiedName;
 
+import dev.trivet.catalog.ObjectKind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
@@ -13,6 +14,7 @@ import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.ast.Statement.DistributionKind;
+import dev.trivet.sql.parser.PostgresParser.AccessContext;
 import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
 import dev.trivet.sql.parser.PostgresParser.AnalyzeContext;
 import dev.trivet.sql.parser.PostgresParser.ColumnDefinitionContext;
@@ -33,6 +35,7 @@ import dev.trivet.sql.parser.PostgresParser.OptionValueContext;
 import dev.trivet.sql.parser.PostgresParser.PlacementContext;
 import dev.trivet.sql.parser.PostgresParser.QualifiedNamesContext;
 import dev.trivet.sql.parser.PostgresParser.QueryContext;
+import dev.trivet.sql.parser.PostgresParser.RenameViewContext;
 import dev.trivet.sql.parser.PostgresParser.SelectStatementContext;
 import dev.trivet.sql.parser.PostgresParser.SessionContext;
 import dev.trivet.sql.parser.PostgresParser.StatementContext;
@@ -101,6 +104,13 @@ final class StatementBuilder {
                   : QueryBuilder.selectColumns(copy.qualifiedName(), getNames(copy.nameList())),
               buildCopyOptions(copy.file, copy.copyOptions()));
       case ExplainContext explain -> buildExplain(explain);
+      case RenameViewContext rename ->
+          new Statement.RenameRelation(
+              ObjectKind.VIEW,
+              getQualifiedName(rename.qualifiedName()),
+              rename.ifExists() != null,
+              Tokens.getTruncatedName(rename.identifier()));
+      case AccessContext access -> AccessStatementBuilder.build(access.accessStatement());
       default -> SessionStatementBuilder.build(((SessionContext) context).sessionStatement());
     };
   }
@@ -159,12 +169,14 @@ final class StatementBuilder {
 
   private static Statement buildDrop(DropRelationContext drop) {
     List<QualifiedName> names = getQualifiedNames(drop.qualifiedNames());
-    return drop.view != null
-        ? new Statement.DropView(names, drop.ifExists() != null, drop.cascade != null)
-        : new Statement.DropTable(names, drop.ifExists() != null, drop.cascade != null);
+    return new Statement.DropRelations(
+        drop.view != null ? ObjectKind.VIEW : ObjectKind.TABLE,
+        names,
+        drop.ifExists() != null,
+        drop.cascade != null);
   }
 
-  private static List<QualifiedName> getQualifiedNames(@Nullable QualifiedNamesContext names) {
+  static List<QualifiedName> getQualifiedNames(@Nullable QualifiedNamesContext names) {
     return names == null
         ? List.of()
         : names.qualifiedName().stream().map(Tokens::getQualifiedName).toList();

@@ -3,7 +3,7 @@ package dev.trivet.sql.parser;
 import dev.trivet.sql.parser.PostgresParser.QualifiedNameContext;
 import dev.trivet.sql.parser.PostgresParser.TablePrimaryContext;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
@@ -29,16 +29,18 @@ public final class TableReferences {
   }
 
   /**
-   * Replaces the table names at {@code positions}. The old name stays as an alias, for the columns.
+   * Replaces the table names at the positions of {@code newNames}. The old name stays as an alias,
+   * for the columns.
    */
-  public static String renameTable(String text, Set<Integer> positions, String newName) {
+  public static String renameTables(String text, Map<Integer, String> newNames) {
     StringBuilder result = new StringBuilder(text);
     List<ParseTree> names =
         List.copyOf(
             Trees.findAllRuleNodes(SqlParser.parseTree(text), PostgresParser.RULE_qualifiedName));
     for (ParseTree node : names.reversed()) {
       QualifiedNameContext name = (QualifiedNameContext) node;
-      if (positions.contains(Tokens.getPosition(name))) {
+      String newName = newNames.get(Tokens.getPosition(name));
+      if (newName != null) {
         boolean needsAlias =
             name.getParent() instanceof TablePrimaryContext table && table.identifier() == null;
         int start = text.offsetByCodePoints(0, name.getStart().getStartIndex());

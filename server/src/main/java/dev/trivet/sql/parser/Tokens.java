@@ -80,9 +80,12 @@ final class Tokens {
     return getNames(name.getRuleContexts(ParserRuleContext.class));
   }
 
-  /** A cluster has one database, so a three-part name's first part says nothing. */
   static QualifiedName getQualifiedName(QualifiedNameContext name) {
-    List<String> parts = getNameParts(name);
+    return createQualifiedName(getNameParts(name), name);
+  }
+
+  /** A cluster has one database, so a three-part name's first part says nothing. */
+  static QualifiedName createQualifiedName(List<String> parts, QualifiedNameContext name) {
     if (parts.size() > 3 || (parts.size() == 3 && !parts.getFirst().equals("trivet"))) {
       throw SqlException.unsupported(
           "cross-database reference " + String.join(".", parts), getPosition(name));

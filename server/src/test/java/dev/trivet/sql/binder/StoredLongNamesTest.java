@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.sql.TestCatalogs;
+import dev.trivet.sql.TestSession;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.storage.TableLayout;
 import java.util.List;
@@ -71,10 +73,15 @@ final class StoredLongNamesTest {
     for (String relation : List.of(FIRST, SECOND, VIEW)) {
       BoundQuery query =
           TestCatalogs.bindQuery(snapshot, "SELECT %s.%s, * FROM %1$s".formatted(relation, SECOND));
-      assertThat(query.relationNames()).containsExactly(relation);
+      StoredRelation resolved =
+          new NameResolver(
+                  snapshot,
+                  TestSession.INSTANCE.getAccess(),
+                  TestSession.INSTANCE.getVirtualTables())
+              .getRelation(new QualifiedName(null, relation, 0));
+      assertThat(query.relationIds()).containsExactly(resolved.id());
       assertThat(query.names()).containsExactly(SECOND, FIRST, SECOND);
-      assertThat(TableDefinitions.getName(new QualifiedName(null, relation, 0), snapshot))
-          .isEqualTo(relation);
+      assertThat(resolved.name()).isEqualTo(relation);
     }
     assertThat(TableDefinitions.findColumnIndexes(second, List.of(SECOND))).containsExactly(1);
   }

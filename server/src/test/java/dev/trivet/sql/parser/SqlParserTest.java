@@ -7,6 +7,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
+import dev.trivet.sql.ast.RoleName;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import java.util.List;
@@ -114,7 +115,9 @@ final class SqlParserTest {
         .isEqualTo(new Statement.Fetch("C", 10, false));
     assertThat(parseOne("ALTER USER ann PASSWORD 'x' READ ONLY"))
         .isEqualTo(
-            new Statement.AlterUser("ann", new Statement.UserOptions("x", true, null, null)));
+            new Statement.AlterUser(
+                new RoleName.Named("ann"),
+                new Statement.UserOptions("x", Statement.TableAccess.READ_ONLY, null, null, null)));
   }
 
   @ParameterizedTest

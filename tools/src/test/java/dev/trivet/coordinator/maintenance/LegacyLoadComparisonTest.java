@@ -3,6 +3,7 @@ package dev.trivet.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Database;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.RemovalState;
 import dev.trivet.catalog.Table;
@@ -163,6 +164,7 @@ class LegacyLoadComparisonTest {
             Map.of("t", table),
             Map.of(),
             Map.of(),
+            Database.INITIAL,
             Map.of(1L, ReplicaMap.of(1, placement.replicas())),
             Map.of(),
             List.of(),

@@ -1,4 +1,4 @@
-package dev.trivet.session;
+package dev.trivet.session.definition;
 
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * Keeps CREATE OR REPLACE VIEW from changing the meaning of the views that read {@code previous}.
  */
-record ViewReplacement(StatementContext context, View previous) {
+record ViewReplacement(DefinitionContext context, View previous) {
   /**
    * Checks that the new columns only extend the previous ones, and hides the added ones from
    * readers.
@@ -37,11 +37,13 @@ record ViewReplacement(StatementContext context, View previous) {
       }
     }
     if (types.size() > previousCount) {
-      context.getSnapshot().getViews().stream()
-          .filter(reader -> reader.dependencies().contains(previous.name()))
+      context
+          .getSnapshot()
+          .getState()
+          .findDependents(previous.id())
           .forEach(
               reader ->
-                  transaction.createView(reader.pinColumns(previous.name(), previousCount), true));
+                  transaction.createView(reader.pinColumns(previous.id(), previousCount), true));
     }
   }
 

@@ -1,4 +1,4 @@
-package dev.trivet.session;
+package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Table;
@@ -10,7 +10,6 @@ import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.Alteration;
-import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.TableDefinitions;
 import dev.trivet.sql.binder.ViewAnalyzer;
 import dev.trivet.storage.TableLayout.ColumnLayout;
@@ -18,40 +17,25 @@ import java.util.List;
 
 /** One ALTER TABLE. A view that reads the table keeps its meaning, or the statement fails. */
 final class TableAlteration {
-  private static final String COMMAND = "ALTER TABLE";
 
   private final Transaction transaction;
   private final long tableId;
 
   /** Its snapshot has the statement's changes so far. */
-  private StatementContext context;
+  private DefinitionContext context;
 
-  private TableAlteration(StatementContext context, Transaction transaction, long tableId) {
+  TableAlteration(DefinitionContext context, Transaction transaction, long tableId) {
     this.context = context;
     this.transaction = transaction;
     this.tableId = tableId;
   }
 
-  static Result alterTable(Statement.AlterTable alter, StatementContext context) {
-    Transaction transaction = context.beginWrite(COMMAND);
-    if (!new SchemaCommands(context)
-        .selectExisting(List.of(alter.table()), alter.ifExists(), "relation")
-        .isEmpty()) {
-      long tableId = context.createBinder().resolveTable(alter.table()).id();
-      alter
-          .alterations()
-          .forEach(new TableAlteration(context, transaction, tableId)::applyAlteration);
-    }
-    return Result.ofTag(COMMAND);
-  }
-
-  private void applyAlteration(Alteration alteration) {
+  void applyAlteration(Alteration alteration) {
     Table table = context.getSnapshot().getTable(tableId);
     switch (alteration) {
       case Alteration.AddColumn add -> addColumn(table, add);
       case Alteration.DropColumn drop -> dropColumn(table, drop);
       case Alteration.RenameColumn rename -> renameColumn(table, rename);
-      case Alteration.RenameTable rename -> renameTable(table, rename.newName());
     }
   }
 
@@ -64,7 +48,7 @@ final class TableAlteration {
     int columnCount = table.layout().columns().size();
     SqlLimits.checkColumnCount(columnCount + 1);
     stageChange(new Change.AddColumn(tableId, column));
-    findReaders(table).forEach(view -> replaceView(view.pinColumns(table.name(), columnCount)));
+    findReaders(table).forEach(view -> replaceView(view.pinColumns(tableId, columnCount)));
   }
 
   private void dropColumn(Table table, Alteration.DropColumn drop) {
@@ -79,59 +63,34 @@ final class TableAlteration {
     }
     List<View> affected =
         findReaders(table).stream()
-            .filter(view -> !createAnalyzer(view, table).isUnaffected(index, null))
+            .filter(view -> !createAnalyzer(view).isUnaffected(table, index, null))
             .toList();
     for (View view : affected) {
       if (!drop.cascade()) {
         throw createViewError("drop column \"%s\" of".formatted(drop.name()), table, view);
       }
       if (context.getSnapshot().findView(view.name()).isPresent()) {
-        transaction.dropView(view.name(), true);
+        transaction.dropView(view, true);
         applyChange(new Change.DropView(view.name(), true));
       }
     }
     stageChange(new Change.DropColumn(tableId, index));
-    findReaders(table).forEach(view -> replaceView(view.withoutColumn(table.name(), index)));
+    findReaders(table).forEach(view -> replaceView(view.withoutColumn(tableId, index)));
     if (table.layout().keyIndexes().contains(index)) {
-      context
-          .getSession()
-          .client()
-          .sendNotice(
-              "column \"%s\" was in the distribution key: table \"%s\" is now distributed randomly"
-                  .formatted(drop.name(), table.name()));
+      context.sendNotice(
+          "column \"%s\" was in the distribution key: table \"%s\" is now distributed randomly"
+              .formatted(drop.name(), table.name()));
     }
   }
 
   private void renameColumn(Table table, Alteration.RenameColumn rename) {
     int index = findColumn(table, rename.name());
-    List<ViewAnalyzer> readers =
-        findReaders(table).stream().map(view -> createAnalyzer(view, table)).toList();
+    List<ViewAnalyzer> readers = findReaders(table).stream().map(this::createAnalyzer).toList();
     stageChange(new Change.RenameColumn(tableId, index, rename.newName()));
     for (ViewAnalyzer reader : readers) {
-      if (!reader.isUnaffected(index, rename.newName())) {
+      if (!reader.isUnaffected(table, index, rename.newName())) {
         throw createViewError(
             "rename column \"%s\" of".formatted(rename.name()), table, reader.view());
-      }
-    }
-  }
-
-  private void renameTable(Table table, String newName) {
-    List<View> views =
-        findReaders(table).stream()
-            .map(
-                view ->
-                    view.renameDependency(
-                        table.name(), newName, createAnalyzer(view, table).renameTable(newName)))
-            .toList();
-    transaction.renameTable(tableId, newName);
-    applyChange(new Change.RenameTable(tableId, newName));
-    views.forEach(this::replaceView);
-    for (View view : views) {
-      try {
-        context.createBinder().getViewTypes(view);
-      } catch (SqlException _) {
-        // A column name that has both the schema and the table does not match an alias.
-        throw createViewError("rename", table, view);
       }
     }
   }
@@ -151,22 +110,17 @@ final class TableAlteration {
   }
 
   private List<View> findReaders(Table table) {
-    return context.getSnapshot().getViews().stream()
-        .filter(view -> view.dependencies().contains(table.name()))
-        .toList();
+    return context.getSnapshot().getState().findDependents(table.id());
   }
 
-  private ViewAnalyzer createAnalyzer(View view, Table table) {
-    return new ViewAnalyzer(context.getSnapshot(), context, view, table);
+  private ViewAnalyzer createAnalyzer(View view) {
+    return new ViewAnalyzer(context.getSnapshot(), context, view);
   }
 
   private void sendNotice(Table table, String columnName, String reason) {
-    context
-        .getSession()
-        .client()
-        .sendNotice(
-            "column \"%s\" of relation \"%s\" %s, skipping"
-                .formatted(columnName, table.name(), reason));
+    context.sendNotice(
+        "column \"%s\" of relation \"%s\" %s, skipping"
+            .formatted(columnName, table.name(), reason));
   }
 
   private static int findColumn(Table table, String name) {

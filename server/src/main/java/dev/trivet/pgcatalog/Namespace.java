@@ -3,7 +3,7 @@ package dev.trivet.pgcatalog;
 import java.util.Locale;
 
 /** The schemas. All user tables are in {@code public}. */
-enum Schema {
+enum Namespace {
   PG_CATALOG(11),
   PUBLIC(2200),
   INFORMATION_SCHEMA(13_000),
@@ -11,8 +11,12 @@ enum Schema {
 
   private final int oid;
 
-  Schema(int oid) {
+  Namespace(int oid) {
     this.oid = oid;
+  }
+
+  static Namespace parseName(String name) {
+    return valueOf(name.toUpperCase(Locale.ROOT));
   }
 
   int getOid() {

@@ -1,0 +1,262 @@
+package dev.trivet.catalog;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Decides every privilege of one statement or request. A statement with an old snapshot gets the
+ * latest committed grants, and those of its own transaction. One thread uses it at a time.
+ */
+public final class AccessControl {
+  /**
+   * The catalog as one statement knows it.
+   *
+   * @param visible its snapshot with the changes of its transaction
+   * @param base its snapshot without them
+   * @param latest the committed state at its start: {@code base}, except in REPEATABLE READ
+   */
+  public record States(CatalogState visible, CatalogState base, CatalogState latest) {
+    public static States of(CatalogState state) {
+      return new States(state, state, state);
+    }
+  }
+
+  private final States states;
+  private final User sessionUser;
+  private final User role;
+  private final Consumer<Precondition> commitChecks;
+  private final StateRights visible;
+  private final StateRights base;
+  private final StateRights latest;
+
+  /**
+   * Throws unless {@code sessionUser} may act as {@code role}.
+   *
+   * @param commitChecks receives the privileges that must still hold when the transaction commits
+   */
+  public AccessControl(
+      States states, User sessionUser, User role, Consumer<Precondition> commitChecks) {
+    this.states = states;
+    this.sessionUser = sessionUser;
+    this.role = role;
+    this.commitChecks = commitChecks;
+    visible = new StateRights(states.visible, new HashMap<>());
+    base = new StateRights(states.base, new HashMap<>());
+    latest = new StateRights(states.latest, new HashMap<>());
+    if (role.id() != sessionUser.id() && !hasPrivilege(sessionUser.id(), role, Privilege.MEMBER)) {
+      throw createDenial("permission denied to set role \"" + role.name() + "\"");
+    }
+  }
+
+  /** Returns the access of {@code user} outside a transaction, as at a login. */
+  public static AccessControl ofUser(CatalogState state, User user) {
+    return new AccessControl(States.of(state), user, user, _ -> {});
+  }
+
+  /** Returns the access of a query that the coordinator has written, which may read everything. */
+  public static AccessControl createUnrestricted(CatalogState state) {
+    return ofUser(state, PredefinedRoles.INTERNAL);
+  }
+
+  /** Returns the role of {@code current_user}. */
+  public User getRole() {
+    return role;
+  }
+
+  public boolean isSuperuser() {
+    return hasPrivilege(states.visible.database(), Privilege.ADMIN);
+  }
+
+  /** SET ROLE does not end the restriction of a READ ONLY login. */
+  public boolean hasPrivilege(CatalogObject object, Privilege privilege) {
+    return !(privilege.changesData() && isReadOnly(sessionUser))
+        && hasPrivilege(role.id(), object, privilege);
+  }
+
+  /** {@code roleId} may be {@link ObjectIds#PUBLIC_ROLE}. */
+  public boolean hasPrivilege(long roleId, CatalogObject object, Privilege privilege) {
+    return evaluateRule(
+        roleId, object, (rights, version) -> rights.hasPrivilege(version, privilege));
+  }
+
+  /** See {@link RoleRights#findGrantorId}. */
+  public Optional<Long> findGrantorId(long roleId, CatalogObject object, Privilege privilege) {
+    return evaluateRule(
+        roleId, object, (rights, version) -> rights.findGrantorId(version, privilege));
+  }
+
+  /** Returns whether {@code information_schema} and the {@code system} tables list the object. */
+  public boolean hasAnyPrivilege(CatalogObject object) {
+    return hasPrivilege(object, Privilege.OWN)
+        || object.getKind().getGrantablePrivileges().stream()
+            .anyMatch(privilege -> hasPrivilege(object, privilege));
+  }
+
+  /**
+   * Returns whether the role may see the history of a table that it cannot name, as after a drop.
+   */
+  public boolean canReadAllTables() {
+    return role.allTables() || isSuperuser();
+  }
+
+  /**
+   * Throws if the role lacks {@code privilege}. One that allows a change must last to the commit.
+   */
+  public void checkPrivilege(CatalogObject object, Privilege privilege) {
+    if (!hasPrivilege(object, privilege)) {
+      throw createDenial(object, privilege);
+    }
+    if (privilege.changesData() || object instanceof User) {
+      requireUntilCommit(object, privilege);
+    }
+  }
+
+  /** Throws unless the owner of {@code view} may read {@code relation}, which the view names. */
+  public void checkViewRead(View view, StoredRelation relation) {
+    // The owner has changed for this statement too, unless its transaction has changed it.
+    long ownerId =
+        states.latest.version() == states.base.version()
+                || base.findVersion(view).getOwnerId() != view.getOwnerId()
+            ? view.getOwnerId()
+            : latest.findVersion(view).getOwnerId();
+    if (!hasPrivilege(ownerId, relation, Privilege.SELECT)) {
+      throw createDenial(relation, Privilege.SELECT);
+    }
+  }
+
+  /** The owner of a schema may drop its relations too. */
+  public void checkDrop(StoredRelation relation) {
+    Schema schema = states.visible.getSchema(relation);
+    checkPrivilege(hasPrivilege(schema, Privilege.OWN) ? schema : relation, Privilege.OWN);
+  }
+
+  /**
+   * Returns the grantor of each of {@code privileges} that the role may grant or revoke. Throws if
+   * it has no privilege on {@code object} at all.
+   */
+  public Map<Privilege, Long> checkGrant(CatalogObject object, Collection<Privilege> privileges) {
+    if (!hasAnyPrivilege(object)) {
+      throw createDenial("permission denied for " + object.formatName());
+    }
+    Map<Privilege, Long> grantorIds = new EnumMap<>(Privilege.class);
+    for (Privilege privilege : privileges) {
+      findGrantorId(role.id(), object, privilege).ifPresent(id -> grantorIds.put(privilege, id));
+    }
+    requireUntilCommit(object, Privilege.OWN);
+    grantorIds.values().stream()
+        .distinct()
+        .flatMap(id -> states.visible.findRole(id).stream())
+        .forEach(grantor -> requireUntilCommit(grantor, Privilege.USAGE));
+
+    return grantorIds;
+  }
+
+  /** Throws unless the role may give {@code object} to {@code newOwner}. */
+  public void checkOwnerChange(CatalogObject object, User newOwner) {
+    checkPrivilege(object, Privilege.OWN);
+    checkPrivilege(newOwner, Privilege.MEMBER);
+    if (isSuperuser() || object.getOwnerId() == newOwner.id()) {
+      return;
+    }
+    switch (object) {
+      case StoredRelation relation -> {
+        Schema schema = states.visible.getSchema(relation);
+        if (!hasPrivilege(newOwner.id(), schema, Privilege.CREATE)) {
+          throw createDenial(schema, Privilege.CREATE);
+        }
+      }
+      case Schema _ -> checkPrivilege(states.visible.database(), Privilege.CREATE);
+      case Database _, User _ -> checkSuperuser("a change of the owner of " + object.formatName());
+    }
+  }
+
+  public void checkConnect() {
+    checkPrivilege(states.visible.database(), Privilege.CONNECT);
+  }
+
+  public void checkSuperuser(String command) {
+    if (!isSuperuser()) {
+      throw createDenial("permission denied for " + command + ": it needs a superuser");
+    }
+    requireUntilCommit(states.visible.database(), Privilege.ADMIN);
+  }
+
+  /** Throws if the session's user or its role is READ ONLY. */
+  public void checkWritable(String command) {
+    for (User user : List.of(sessionUser, role)) {
+      if (isReadOnly(user)) {
+        throw createDenial(
+            "permission denied for %s: user \"%s\" is read-only".formatted(command, user.name()));
+      }
+    }
+  }
+
+  /** Fails the commit if the session's user loses its membership in the current role. */
+  public void requireRoleUntilCommit() {
+    if (role.id() != sessionUser.id()) {
+      addCommitCheck(
+          new Precondition.RetainedPrivilege(sessionUser.id(), role.id(), Privilege.MEMBER));
+    }
+  }
+
+  private boolean isReadOnly(User user) {
+    return evaluateRule(user.id(), user, (rights, _) -> rights.isReadOnly());
+  }
+
+  /** The latest state decides, unless the transaction's own changes have changed the answer. */
+  private <T> T evaluateRule(
+      long roleId, CatalogObject object, BiFunction<RoleRights, CatalogObject, T> rule) {
+    T answer = rule.apply(visible.getRights(roleId), object);
+    return states.latest.version() == states.base.version()
+            || !answer.equals(rule.apply(base.getRights(roleId), base.findVersion(object)))
+        ? answer
+        : rule.apply(latest.getRights(roleId), latest.findVersion(object));
+  }
+
+  private void requireUntilCommit(CatalogObject object, Privilege privilege) {
+    addCommitCheck(new Precondition.RetainedPrivilege(role.id(), object.id(), privilege));
+  }
+
+  /** A privilege that only the transaction's own changes give cannot be revoked by another. */
+  private void addCommitCheck(Precondition.RetainedPrivilege precondition) {
+    if (precondition.holdsIn(states.latest)) {
+      commitChecks.accept(precondition);
+    }
+  }
+
+  private static TrivetException createDenial(CatalogObject object, Privilege privilege) {
+    if (object instanceof User) {
+      return createDenial(
+          "must %s role \"%s\""
+              .formatted(
+                  privilege == Privilege.ADMIN ? "have admin option on" : "be member of",
+                  object.name()));
+    }
+    return createDenial(
+        (privilege == Privilege.OWN ? "must be owner of " : "permission denied for ")
+            + object.formatName());
+  }
+
+  private static TrivetException createDenial(String message) {
+    return new TrivetException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+  }
+
+  /** The rights in one state, computed once for each role. */
+  private record StateRights(CatalogState state, Map<Long, RoleRights> rightsById) {
+    RoleRights getRights(long roleId) {
+      return rightsById.computeIfAbsent(roleId, id -> RoleRights.of(state, id));
+    }
+
+    CatalogObject findVersion(CatalogObject object) {
+      return state.findObject(object.id()).orElse(object);
+    }
+  }
+}

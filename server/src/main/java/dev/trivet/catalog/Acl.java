@@ -1,0 +1,102 @@
+package dev.trivet.catalog;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+
+/** An access control list, in the order of granting. */
+public record Acl(List<Grant> grants) {
+  static final Acl EMPTY = new Acl(List.of());
+
+  /** One privilege of one role, which may grant it to others if it is {@code grantable}. */
+  public record Grant(long granteeId, long grantorId, Privilege privilege, boolean grantable) {
+    private Grant withoutOption() {
+      return new Grant(granteeId, grantorId, privilege, false);
+    }
+  }
+
+  /** Returns the list of a new object: its owner has every privilege. */
+  static Acl createInitial(ObjectKind kind, long ownerId) {
+    return EMPTY.addPrivileges(ownerId, ownerId, kind.getGrantablePrivileges());
+  }
+
+  Acl addPrivileges(long granteeId, long grantorId, Collection<Privilege> privileges) {
+    return addGrants(
+        privileges.stream()
+            .map(privilege -> new Grant(granteeId, grantorId, privilege, false))
+            .toList());
+  }
+
+  /** A repeated grant keeps its grant option. */
+  Acl addGrants(List<Grant> added) {
+    Map<Grant, Grant> merged = new LinkedHashMap<>();
+    Stream.concat(grants.stream(), added.stream())
+        .forEach(
+            grant ->
+                merged.merge(
+                    grant.withoutOption(),
+                    grant,
+                    (first, second) -> first.grantable ? first : second));
+    return new Acl(List.copyOf(merged.values()));
+  }
+
+  /** Removes each of {@code removed}, or only the grant option of one that is grantable. */
+  Acl removeGrants(List<Grant> removed) {
+    return new Acl(
+        grants.stream()
+            .filter(grant -> !removed.contains(grant.withoutOption()))
+            .map(grant -> removed.contains(grant) ? grant.withoutOption() : grant)
+            .toList());
+  }
+
+  Acl removeGrantee(long roleId) {
+    return new Acl(grants.stream().filter(grant -> grant.granteeId != roleId).toList());
+  }
+
+  /** Keeps the grants to which a chain of grant options leads from {@code ownerId}. */
+  Acl removeAbandonedGrants(long ownerId) {
+    Set<Grant> reached = new HashSet<>();
+    Deque<Grant> pending =
+        new ArrayDeque<>(grants.stream().filter(grant -> grant.grantorId == ownerId).toList());
+    while (!pending.isEmpty()) {
+      Grant source = pending.remove();
+      if (reached.add(source) && source.grantable) {
+        grants.stream()
+            .filter(
+                grant -> grant.grantorId == source.granteeId && grant.privilege == source.privilege)
+            .forEach(pending::add);
+      }
+    }
+    return new Acl(grants.stream().filter(reached::contains).toList());
+  }
+
+  Acl replaceRole(long oldId, long newId) {
+    LongUnaryOperator replace = id -> id == oldId ? newId : id;
+    return EMPTY.addGrants(
+        grants.stream()
+            .map(
+                grant ->
+                    new Grant(
+                        replace.applyAsLong(grant.granteeId),
+                        replace.applyAsLong(grant.grantorId),
+                        grant.privilege,
+                        grant.grantable))
+            .toList());
+  }
+
+  boolean refersToRole(long roleId) {
+    return grants.stream()
+        .anyMatch(grant -> grant.granteeId == roleId || grant.grantorId == roleId);
+  }
+
+  boolean hasSameGrants(Acl other) {
+    return Set.copyOf(grants).equals(Set.copyOf(other.grants));
+  }
+}

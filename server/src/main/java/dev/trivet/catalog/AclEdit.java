@@ -1,0 +1,25 @@
+package dev.trivet.catalog;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.List;
+
+/**
+ * A GRANT or a REVOKE on one access control list. See {@link Acl#removeGrants} for a revoked
+ * option.
+ */
+public record AclEdit(List<Acl.Grant> grants, boolean revoke, boolean cascade) {
+  Acl applyTo(Acl acl, long ownerId) {
+    Acl edited = revoke ? acl.removeGrants(grants) : acl.addGrants(grants);
+    Acl connected = edited.removeAbandonedGrants(ownerId);
+    if (cascade || connected.equals(edited)) {
+      return connected;
+    }
+    throw revoke
+        ? new TrivetException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "dependent privileges exist: use CASCADE to revoke them too")
+        : CatalogEditor.createConflict(
+            "another transaction has revoked the grant option or changed the owner");
+  }
+}

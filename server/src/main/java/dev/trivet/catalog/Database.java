@@ -1,0 +1,93 @@
+package dev.trivet.catalog;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The cluster's only database. */
+public record Database(
+    long id,
+    String name,
+    ObjectProperties properties,
+    List<Schema> schemas,
+    List<DefaultAcl> defaultAcls)
+    implements CatalogObject {
+  public static final String NAME = "trivet";
+
+  /** As in PostgreSQL 14, every role may connect, and create in schema {@code public}. */
+  public static final Database INITIAL =
+      new Database(
+          ObjectIds.DATABASE,
+          NAME,
+          ObjectProperties.createPublic(
+              ObjectKind.DATABASE, Privilege.TEMPORARY, Privilege.CONNECT),
+          List.of(
+              new Schema(
+                  ObjectIds.PUBLIC_SCHEMA,
+                  Schema.PUBLIC_NAME,
+                  ObjectProperties.createPublic(
+                      ObjectKind.SCHEMA, Privilege.USAGE, Privilege.CREATE))),
+          List.of());
+
+  public static void checkName(String name) {
+    if (!name.equals(NAME)) {
+      throw new TrivetException(
+          SqlState.INVALID_CATALOG_NAME,
+          "database \"%s\" does not exist: the only database is \"%s\"".formatted(name, NAME));
+    }
+  }
+
+  @Override
+  public ObjectKind getKind() {
+    return ObjectKind.DATABASE;
+  }
+
+  @Override
+  public Database withProperties(ObjectProperties newProperties) {
+    return new Database(id, name, newProperties, schemas, defaultAcls);
+  }
+
+  public Optional<Schema> findSchema(String schemaName) {
+    return schemas.stream().filter(schema -> schema.name().equals(schemaName)).findAny();
+  }
+
+  /** Returns the properties of a relation that {@code ownerId} creates, with its default grants. */
+  public ObjectProperties createRelationProperties(long schemaId, long ownerId) {
+    DefaultAcl.Scope global = new DefaultAcl.Scope(ownerId, ObjectIds.NONE, ObjectKind.TABLE);
+    Acl acl =
+        getDefaultAcl(global)
+            .addGrants(
+                getDefaultAcl(new DefaultAcl.Scope(ownerId, schemaId, ObjectKind.TABLE)).grants());
+    ObjectProperties initial = ObjectProperties.of(schemaId, ownerId);
+    return acl.hasSameGrants(global.createInitialAcl()) ? initial : initial.withAcl(acl);
+  }
+
+  Acl getDefaultAcl(DefaultAcl.Scope scope) {
+    return defaultAcls.stream()
+        .filter(entry -> entry.scope().equals(scope))
+        .map(DefaultAcl::acl)
+        .findAny()
+        .orElseGet(scope::createInitialAcl);
+  }
+
+  /** Keeps no entry for the initial grants, so that it does not prevent DROP ROLE. */
+  Database withDefaultAcl(DefaultAcl.Scope scope, Acl acl) {
+    List<DefaultAcl> entries = new ArrayList<>(defaultAcls);
+    entries.removeIf(entry -> entry.scope().equals(scope));
+    if (!acl.hasSameGrants(scope.createInitialAcl())) {
+      entries.add(new DefaultAcl(scope, acl));
+    }
+    return new Database(id, name, properties, schemas, List.copyOf(entries));
+  }
+
+  Database replaceSchema(Schema changed) {
+    return new Database(
+        id,
+        name,
+        properties,
+        schemas.stream().map(schema -> schema.id() == changed.id() ? changed : schema).toList(),
+        defaultAcls);
+  }
+}

@@ -1,0 +1,298 @@
+package dev.trivet.catalog;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** The objects of {@link CatalogEditor}'s working copy. It must be deterministic too. */
+final class ObjectEditor implements CatalogObjects {
+  private final Map<String, Table> tables;
+  private final Map<String, View> views;
+  private final Map<String, User> users;
+  private Database database;
+
+  ObjectEditor(CatalogState state) {
+    tables = new HashMap<>(state.tables());
+    views = new HashMap<>(state.views());
+    users = new HashMap<>(state.users());
+    database = state.database();
+  }
+
+  @Override
+  public Database database() {
+    return database;
+  }
+
+  @Override
+  public Map<String, Table> tables() {
+    return tables;
+  }
+
+  @Override
+  public Map<String, View> views() {
+    return views;
+  }
+
+  @Override
+  public Map<String, User> users() {
+    return users;
+  }
+
+  void applyEdit(ObjectEdit edit) {
+    switch (edit) {
+      case ObjectEdit.RenameView(long viewId, String newName) -> {
+        View view = (View) getObject(viewId);
+        requireUnusedName(newName);
+        views.remove(view.name());
+        putObject(view.withName(newName));
+      }
+      case ObjectEdit.SetOwner(long objectId, long ownerId) ->
+          editProperties(getObject(objectId), old -> old.withOwner(getRole(ownerId).id()));
+      case ObjectEdit.SetComment set ->
+          editProperties(
+              getObject(set.objectId()), old -> old.withComment(set.columnName(), set.text()));
+      case ObjectEdit.EditAcl(long objectId, AclEdit aclEdit) -> {
+        CatalogObject object = getObject(objectId);
+        editProperties(
+            object, old -> old.withAcl(editAcl(object.getAcl(), old.ownerId(), aclEdit)));
+      }
+      case ObjectEdit.EditDefaultAcl(DefaultAcl.Scope scope, AclEdit aclEdit) ->
+          database =
+              database.withDefaultAcl(
+                  scope, editAcl(database.getDefaultAcl(scope), scope.ownerId(), aclEdit));
+      case ObjectEdit.RevokeAll(long roleId) -> revokeAll(roleId);
+      case ObjectEdit.GrantRole grant ->
+          grantRole(getRole(grant.roleId()), getRole(grant.memberId()), grant.adminOption());
+      case ObjectEdit.RevokeRole(long roleId, long memberId, boolean onlyAdminOption) ->
+          revokeRole(roleId, getRole(memberId), onlyAdminOption);
+    }
+  }
+
+  /** Before format 6 the first user could be dropped, so it owns no database of that time. */
+  void addAdministrator(User administrator) {
+    putObject(administrator);
+    if (administrator.findMembership(ObjectIds.LEGACY_OWNER).isEmpty()) {
+      editProperties(database, old -> old.withOwner(administrator.id()));
+    }
+  }
+
+  void createTable(Change.CreateTable create) {
+    addRelation(
+        Table.createEmpty(create.tableId(), create.name(), create.layout())
+            .withProperties(create.properties()));
+  }
+
+  /** A replaced view keeps its properties, which another transaction may have changed. */
+  void createView(View definition, boolean replace) {
+    View view = definition.resolveDependencies(tables, views);
+    View previous = replace ? views.get(view.name()) : null;
+    if (previous == null) {
+      addRelation(view);
+    } else {
+      putObject(view.withProperties(previous.properties()));
+    }
+    for (String name : view.dependencies()) {
+      StoredRelation input =
+          view.findDependencyId(name)
+              .flatMap(this::findRelation)
+              .orElseThrow(() -> createDependencyError(name));
+      if (dependsOn(input, view.id())) {
+        throw new TrivetException(
+            SqlState.INVALID_TABLE_DEFINITION,
+            "view \"%s\" would depend on itself".formatted(view.name()));
+      }
+    }
+  }
+
+  void dropView(String name, boolean cascade) {
+    View view = views.get(name);
+    if (view == null) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_TABLE, "view \"%s\" does not exist".formatted(name));
+    }
+    dropRelation(view, cascade);
+  }
+
+  void dropRelation(StoredRelation relation, boolean cascade) {
+    for (View view : findDependents(relation.id())) {
+      if (!cascade) {
+        throw new TrivetException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop \"%s\" because view \"%s\" depends on it"
+                .formatted(relation.name(), view.name()));
+      }
+      dropRelation(view, true);
+    }
+    tables.remove(relation.name());
+    views.remove(relation.name());
+  }
+
+  void dropUser(String name) {
+    requireUser(name);
+    long roleId = Objects.requireNonNull(users.remove(name)).id();
+    requireSuperuser();
+    Optional<String> dependent = findRoleDependent(roleId);
+    if (dependent.isPresent()) {
+      throw new TrivetException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "role \"%s\" cannot be dropped because it %s: use REASSIGN OWNED and DROP OWNED"
+              .formatted(name, dependent.get()));
+    }
+    List.copyOf(users.values()).forEach(member -> revokeRole(roleId, member, false));
+  }
+
+  void requireUnusedName(String name) {
+    if (tables.containsKey(name) || views.containsKey(name)) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
+    }
+  }
+
+  void putUser(User user, boolean replace) {
+    if (replace) {
+      requireUser(user.name());
+    } else if (users.containsKey(user.name())) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(user.name()));
+    }
+    users.put(user.name(), user);
+    requireSuperuser();
+  }
+
+  private void requireUser(String name) {
+    if (!users.containsKey(name)) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
+    }
+  }
+
+  private void requireSuperuser() {
+    if (users.values().stream().noneMatch(user -> user.superuser() && !user.noLogin())) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "at least one superuser must remain able to log in");
+    }
+  }
+
+  private Optional<String> findRoleDependent(long roleId) {
+    return Stream.concat(
+            streamObjects()
+                .filter(
+                    object -> object.getOwnerId() == roleId || object.getAcl().refersToRole(roleId))
+                .map(
+                    object ->
+                        (object.getOwnerId() == roleId ? "owns " : "has privileges on ")
+                            + object.formatName()),
+            database.defaultAcls().stream()
+                .filter(
+                    entry -> entry.scope().ownerId() == roleId || entry.acl().refersToRole(roleId))
+                .map(_ -> "has default privileges"))
+        .min(Comparator.naturalOrder());
+  }
+
+  private TrivetException createDependencyError(String name) {
+    return tables.containsKey(name) || views.containsKey(name)
+        ? CatalogEditor.createConflict("another transaction has replaced relation \"%s\"", name)
+        : new TrivetException(
+            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
+  }
+
+  private boolean dependsOn(StoredRelation reader, long sourceId) {
+    return reader.id() == sourceId
+        || (reader instanceof View view
+            && view.dependencyIds().stream()
+                .flatMap(id -> findRelation(id).stream())
+                .anyMatch(input -> dependsOn(input, sourceId)));
+  }
+
+  private void addRelation(StoredRelation relation) {
+    requireUnusedName(relation.name());
+    requireRoles(relation.getOwnerId(), relation.getAcl().grants());
+    putObject(relation);
+  }
+
+  private Acl editAcl(Acl acl, long ownerId, AclEdit edit) {
+    requireRoles(ownerId, edit.grants());
+    return edit.applyTo(acl, ownerId);
+  }
+
+  private void requireRoles(long ownerId, List<Acl.Grant> grants) {
+    Stream.concat(Stream.of(ownerId), grants.stream().map(Acl.Grant::granteeId))
+        .filter(id -> id != ObjectIds.PUBLIC_ROLE)
+        .distinct()
+        .forEach(this::getRole);
+  }
+
+  private void revokeAll(long roleId) {
+    for (CatalogObject object : streamObjects().toList()) {
+      if (object.getOwnerId() != roleId && object.getAcl().refersToRole(roleId)) {
+        editProperties(
+            object,
+            old ->
+                old.withAcl(
+                    object.getAcl().removeGrantee(roleId).removeAbandonedGrants(old.ownerId())));
+      }
+    }
+    for (DefaultAcl entry : database.defaultAcls()) {
+      DefaultAcl.Scope scope = entry.scope();
+      database =
+          database.withDefaultAcl(
+              scope,
+              scope.ownerId() == roleId
+                  ? scope.createInitialAcl()
+                  : entry.acl().removeGrantee(roleId));
+    }
+  }
+
+  private void grantRole(User role, User member, boolean adminOption) {
+    if (RoleRights.of(this, role.id()).isMemberOf(member.id())) {
+      throw new TrivetException(
+          SqlState.INVALID_GRANT_OPERATION,
+          "role \"%s\" is a member of role \"%s\"".formatted(role.name(), member.name()));
+    }
+    if (adminOption || member.findMembership(role.id()).isEmpty()) {
+      putObject(member.withMembership(role.id(), new User.RoleGrant(role.id(), adminOption)));
+    }
+  }
+
+  private void revokeRole(long roleId, User member, boolean onlyAdminOption) {
+    if (member.findMembership(roleId).isPresent()) {
+      putObject(
+          member.withMembership(
+              roleId, onlyAdminOption ? new User.RoleGrant(roleId, false) : null));
+    }
+  }
+
+  private void editProperties(CatalogObject object, UnaryOperator<ObjectProperties> edit) {
+    putObject(object.withProperties(edit.apply(object.properties())));
+  }
+
+  private void putObject(CatalogObject object) {
+    switch (object) {
+      case Database changed -> database = changed;
+      case Schema schema -> database = database.replaceSchema(schema);
+      case Table table -> tables.put(table.name(), table);
+      case View view -> views.put(view.name(), view);
+      case User user -> users.put(user.name(), user);
+    }
+  }
+
+  private CatalogObject getObject(long id) {
+    return findObject(id)
+        .orElseThrow(
+            () -> CatalogEditor.createConflict("object %d was dropped by another transaction", id));
+  }
+
+  private User getRole(long id) {
+    return findRole(id)
+        .orElseThrow(
+            () -> CatalogEditor.createConflict("role %d was dropped by another transaction", id));
+  }
+}

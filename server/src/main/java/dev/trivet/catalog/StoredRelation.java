@@ -1,0 +1,8 @@
+package dev.trivet.catalog;
+
+import java.util.List;
+
+/** An object of a schema that a query can read. All relations of a schema share one namespace. */
+public sealed interface StoredRelation extends CatalogObject permits Table, View {
+  List<String> getColumnNames();
+}

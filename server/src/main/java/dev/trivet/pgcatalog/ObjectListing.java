@@ -1,0 +1,148 @@
+package dev.trivet.pgcatalog;
+
+import dev.trivet.catalog.Acl;
+import dev.trivet.catalog.CatalogObject;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.Schema;
+import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
+import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
+import dev.trivet.storage.TableLayout.ColumnLayout;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of one statement's snapshot, with their OIDs, owners and ACLs in PostgreSQL's form.
+ */
+final class ObjectListing {
+  private static final int FIRST_SYSTEM_OID = 12_000;
+
+  private final CatalogSource source;
+  private final CatalogState state;
+  private final User systemOwner;
+  private final Oids oids;
+  private final Map<Long, String> roleNames;
+
+  ObjectListing(CatalogSource source) {
+    this.source = source;
+    state = source.getSnapshot().getState();
+    systemOwner =
+        source.getSnapshot().getUsers().stream().filter(User::superuser).findFirst().orElseThrow();
+    oids = new Oids(state, systemOwner);
+    roleNames = state.streamRoles().collect(Collectors.toMap(User::id, User::name));
+  }
+
+  static int getSystemTableOid(String qualifiedName) {
+    return FIRST_SYSTEM_OID + CatalogDefinitions.TABLES.headMap(qualifiedName).size();
+  }
+
+  CatalogState getState() {
+    return state;
+  }
+
+  int getOid(long objectId) {
+    return oids.getOid(objectId);
+  }
+
+  /** A null {@code object} stands for a system table or its schema. */
+  long getOwnerId(@Nullable CatalogObject object) {
+    return object == null ? systemOwner.id() : object.getOwnerId();
+  }
+
+  String getRoleName(long roleId) {
+    return roleId == ObjectIds.PUBLIC_ROLE
+        ? "PUBLIC"
+        : Objects.requireNonNull(roleNames.get(roleId));
+  }
+
+  /** Returns null for a schema of system tables. */
+  @Nullable Schema findSchema(Namespace namespace) {
+    return state.database().findSchema(namespace.toString()).orElse(null);
+  }
+
+  Stream<User> streamRoles() {
+    return state.streamRoles().sorted(Comparator.comparing(User::name));
+  }
+
+  Stream<Relation> streamRelations() {
+    return Stream.of(
+            CatalogDefinitions.TABLES.entrySet().stream()
+                .map(table -> describeSystemTable(table.getKey(), table.getValue())),
+            source.getSnapshot().getTables().stream()
+                .map(table -> describeStoredRelation(table, table.layout()::columns)),
+            source.getSnapshot().getViews().stream()
+                .map(view -> describeStoredRelation(view, () -> getViewColumns(view))))
+        .flatMap(Function.identity());
+  }
+
+  /** Returns the text of an {@code aclitem} array, such as <code>{ann=r*w/admin}</code>. */
+  String formatAcl(Acl acl) {
+    Map<List<Long>, List<Acl.Grant>> items =
+        acl.grants().stream()
+            .collect(
+                Collectors.groupingBy(
+                    grant -> List.of(grant.granteeId(), grant.grantorId()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    return items.values().stream()
+        .map(this::formatAclItem)
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  private String formatAclItem(List<Acl.Grant> grants) {
+    long granteeId = grants.getFirst().granteeId();
+    return "%s=%s/%s"
+        .formatted(
+            granteeId == ObjectIds.PUBLIC_ROLE ? "" : getRoleName(granteeId),
+            grants.stream()
+                .sorted(Comparator.comparing(Acl.Grant::privilege))
+                .map(grant -> grant.privilege().getAclLetter() + (grant.grantable() ? "*" : ""))
+                .collect(Collectors.joining()),
+            getRoleName(grants.getFirst().grantorId()));
+  }
+
+  private Relation describeStoredRelation(
+      StoredRelation stored, Supplier<List<ColumnLayout>> columns) {
+    return new Relation(
+        getOid(stored.id()),
+        Namespace.PUBLIC,
+        stored.name(),
+        columns,
+        stored.getColumnNames().size(),
+        stored);
+  }
+
+  private static Relation describeSystemTable(
+      String qualifiedName, List<ColumnDefinition> columns) {
+    String[] parts = qualifiedName.split("\\.", 2);
+    return new Relation(
+        getSystemTableOid(qualifiedName),
+        Namespace.parseName(parts[0]),
+        parts[1],
+        () ->
+            columns.stream()
+                .map(column -> new ColumnLayout(column.name(), column.type(), false))
+                .toList(),
+        columns.size(),
+        null);
+  }
+
+  private List<ColumnLayout> getViewColumns(View view) {
+    List<DataType> types = source.getViewTypes(view);
+    return IntStream.range(0, Math.min(types.size(), view.columnNames().size()))
+        .mapToObj(i -> new ColumnLayout(view.columnNames().get(i), types.get(i), false))
+        .toList();
+  }
+}

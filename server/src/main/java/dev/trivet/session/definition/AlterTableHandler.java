@@ -1,0 +1,25 @@
+package dev.trivet.session.definition;
+
+import dev.trivet.catalog.Privilege;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.Statement;
+
+/** ALTER TABLE that changes columns. */
+public record AlterTableHandler(Statement.AlterTable alter) implements DefinitionHandler {
+  @Override
+  public String getTag() {
+    return "ALTER TABLE";
+  }
+
+  @Override
+  public void stageChanges(DefinitionContext context, Transaction transaction) {
+    if (new RelationChanges(context, transaction)
+        .findExisting(alter.table(), alter.ifExists(), "relation")
+        .isPresent()) {
+      long tableId = context.resolveTable(alter.table(), Privilege.OWN).id();
+      alter
+          .alterations()
+          .forEach(new TableAlteration(context, transaction, tableId)::applyAlteration);
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package dev.trivet.session.definition;
+
+import dev.trivet.catalog.User;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.Statement;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** ALTER ROLE. It needs a superuser, except to change one's own password. */
+public record AlterUserHandler(Statement.AlterUser alter) implements DefinitionHandler {
+  @Override
+  public String getTag() {
+    return "ALTER ROLE";
+  }
+
+  @Override
+  public boolean changesOnlyRoles() {
+    return true;
+  }
+
+  @Override
+  public void stageChanges(DefinitionContext context, Transaction transaction) {
+    User user = UserChanges.requireStoredRole(context.resolveRole(alter.name()));
+    Statement.UserOptions options = alter.options();
+    boolean changesRights =
+        Stream.of(
+                options.tableAccess(), options.superuser(), options.noLogin(), options.noInherit())
+            .anyMatch(Objects::nonNull);
+    if (changesRights || user.id() != context.getAccess().getRole().id()) {
+      context.getAccess().checkSuperuser(getTag());
+    }
+    boolean isSessionUser = user.name().equals(context.getUserName());
+    if (isSessionUser && Boolean.FALSE.equals(options.superuser())) {
+      throw UserChanges.createSelfError("remove SUPERUSER from");
+    }
+    if (isSessionUser && Boolean.TRUE.equals(options.noLogin())) {
+      throw UserChanges.createSelfError("remove LOGIN from");
+    }
+    transaction.putUser(UserChanges.applyOptions(user, options), true);
+  }
+}

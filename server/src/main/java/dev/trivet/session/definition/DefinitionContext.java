@@ -1,0 +1,58 @@
+package dev.trivet.session.definition;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.RoleName;
+import dev.trivet.sql.binder.NameResolver;
+import dev.trivet.sql.binder.SessionContext;
+import java.util.List;
+import java.util.Optional;
+
+/** What a {@link DefinitionHandler} sees of its statement and session. */
+public interface DefinitionContext extends SessionContext {
+  /** Returns the committed catalog plus the writes of the transaction's earlier statements. */
+  CatalogSnapshot getSnapshot();
+
+  /** Returns this context with another catalog, whose files an open snapshot must retain. */
+  DefinitionContext withState(CatalogState state);
+
+  /** Returns nothing if the view's text no longer binds, as after an upgrade. */
+  Optional<List<DataType>> findViewTypes(View view);
+
+  void sendNotice(String message);
+
+  void sendWarning(SqlState sqlState, String message);
+
+  default NameResolver getResolver() {
+    return new NameResolver(getSnapshot(), getAccess(), getVirtualTables());
+  }
+
+  /** Returns the stored table {@code name}, if the current role has {@code privilege} on it. */
+  default Table resolveTable(QualifiedName name, Privilege privilege) {
+    Table table = getResolver().getTable(name);
+    getAccess().checkPrivilege(table, privilege);
+    return table;
+  }
+
+  default User resolveRole(RoleName role) {
+    return switch (role) {
+      case RoleName.Named(String name) -> getResolver().getRole(name);
+      case RoleName.CurrentUser _ -> getAccess().getRole();
+      case RoleName.SessionUser _ -> getResolver().getRole(getUserName());
+    };
+  }
+
+  /** Returns {@code role}, if the current role has {@code privilege} on it. */
+  default User resolveRole(RoleName role, Privilege privilege) {
+    User resolved = resolveRole(role);
+    getAccess().checkPrivilege(resolved, privilege);
+    return resolved;
+  }
+}

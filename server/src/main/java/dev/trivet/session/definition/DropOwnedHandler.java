@@ -1,0 +1,39 @@
+package dev.trivet.session.definition;
+
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.ObjectEdit;
+import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.StoredRelation;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.Statement;
+import java.util.Comparator;
+import java.util.List;
+
+/** DROP OWNED: drops the roles' relations, and revokes their grants. */
+public record DropOwnedHandler(Statement.DropOwned drop) implements DefinitionHandler {
+  @Override
+  public String getTag() {
+    return "DROP OWNED";
+  }
+
+  @Override
+  public void stageChanges(DefinitionContext context, Transaction transaction) {
+    List<Long> roleIds =
+        drop.roles().stream().map(name -> context.resolveRole(name, Privilege.USAGE).id()).toList();
+    CatalogState state = context.getSnapshot().getState();
+    if (state.database().schemas().stream()
+        .anyMatch(schema -> roleIds.contains(schema.getOwnerId()))) {
+      throw SqlException.unsupported("DROP OWNED of the owner of a schema", 0);
+    }
+    List<StoredRelation> relations =
+        state
+            .streamRelations()
+            .filter(relation -> roleIds.contains(relation.getOwnerId()))
+            .sorted(Comparator.comparing(StoredRelation::name))
+            .toList();
+    relations.forEach(relation -> transaction.requireOwner(relation.id()));
+    new RelationChanges(context, transaction).dropRelations(relations, drop.cascade());
+    transaction.editObjects(roleIds.stream().map(ObjectEdit.RevokeAll::new).toList());
+  }
+}

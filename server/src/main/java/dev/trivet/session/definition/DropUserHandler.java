@@ -1,0 +1,31 @@
+package dev.trivet.session.definition;
+
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.Statement;
+
+/** DROP ROLE. The catalog refuses it while the role owns an object or has a grant. */
+public record DropUserHandler(Statement.DropUser drop) implements DefinitionHandler {
+  @Override
+  public String getTag() {
+    return "DROP ROLE";
+  }
+
+  @Override
+  public boolean changesOnlyRoles() {
+    return true;
+  }
+
+  @Override
+  public void stageChanges(DefinitionContext context, Transaction transaction) {
+    context.getAccess().checkSuperuser(getTag());
+    for (String name : drop.names()) {
+      if (name.equals(context.getUserName()) || name.equals(context.getAccess().getRole().name())) {
+        throw UserChanges.createSelfError("drop");
+      }
+      if (!drop.ifExists() || context.getSnapshot().getState().findRole(name).isPresent()) {
+        transaction.dropUser(
+            UserChanges.requireStoredRole(context.getResolver().getRole(name)).name());
+      }
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.trivet.session.definition;
+
+import dev.trivet.catalog.Acl;
+import dev.trivet.catalog.AclEdit;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.ObjectKind;
+import dev.trivet.catalog.Privilege;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.sql.ast.RoleName;
+import dev.trivet.sql.ast.Statement;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Turns the clauses of a GRANT or a REVOKE into edits of access control lists. */
+record PrivilegeEdits(Statement.PrivilegeChange change, List<Long> granteeIds) {
+  private static final RoleName PUBLIC = new RoleName.Named("public");
+
+  static PrivilegeEdits resolveGrantees(
+      Statement.PrivilegeChange change, DefinitionContext context) {
+    if (!change.revoke() && change.grantOption() && change.grantees().contains(PUBLIC)) {
+      throw new TrivetException(
+          SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
+    }
+    return new PrivilegeEdits(
+        change,
+        change.grantees().stream()
+            .map(
+                name ->
+                    name.equals(PUBLIC) ? ObjectIds.PUBLIC_ROLE : context.resolveRole(name).id())
+            .toList());
+  }
+
+  /** Returns the privileges that the statement names for an object of {@code kind}. */
+  Collection<Privilege> listPrivileges(ObjectKind kind) {
+    Set<Privilege> valid = kind.getGrantablePrivileges();
+    for (Privilege privilege : change.privileges()) {
+      if (!valid.contains(privilege)) {
+        throw new TrivetException(
+            SqlState.INVALID_GRANT_OPERATION,
+            "invalid privilege type %s for %s".formatted(privilege, kind.getKeyword()));
+      }
+    }
+    return change.privileges().isEmpty() ? valid : change.privileges();
+  }
+
+  AclEdit createEdit(Map<Privilege, Long> grantorIds) {
+    List<Acl.Grant> grants = new ArrayList<>();
+    for (long granteeId : granteeIds) {
+      grantorIds.forEach(
+          (privilege, grantorId) ->
+              grants.add(new Acl.Grant(granteeId, grantorId, privilege, change.grantOption())));
+    }
+    return new AclEdit(grants, change.revoke(), change.cascade());
+  }
+}

@@ -1,0 +1,88 @@
+package dev.trivet.session.definition;
+
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Schema;
+import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.Identifiers;
+import dev.trivet.sql.ast.QualifiedName;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The steps that the statements which create, alter and drop relations have in common. */
+public record RelationChanges(DefinitionContext context, Transaction transaction) {
+  /**
+   * Returns the properties of the new relation {@code name}, if the role may create it. Returns
+   * nothing, and tells the client, if IF NOT EXISTS applies.
+   */
+  public Optional<ObjectProperties> prepareCreation(QualifiedName name, boolean ifNotExists) {
+    Schema schema = context.getResolver().getCreationSchema(name);
+    context.getAccess().checkPrivilege(schema, Privilege.CREATE);
+    Optional<StoredRelation> existing = context.getResolver().findRelation(name);
+    if (ifNotExists && existing.isPresent()) {
+      context.sendNotice("relation \"" + existing.get().name() + "\" already exists, skipping");
+      return Optional.empty();
+    }
+    return Optional.of(
+        getState()
+            .database()
+            .createRelationProperties(schema.id(), context.getAccess().getRole().id()));
+  }
+
+  /**
+   * Returns nothing, and tells the client, if IF EXISTS applies. {@code noun} is for the message.
+   */
+  Optional<StoredRelation> findExisting(QualifiedName name, boolean ifExists, String noun) {
+    Optional<StoredRelation> relation = context.getResolver().findRelation(name);
+    if (relation.isEmpty()) {
+      String truncatedName = Identifiers.truncateName(name.name());
+      String message = "%s \"%s\" does not exist".formatted(noun, truncatedName);
+      if (!ifExists) {
+        Optional.ofNullable(name.schema()).ifPresent(context.getResolver()::getSchema);
+        throw new TrivetException(SqlState.UNDEFINED_TABLE, message);
+      }
+      transaction.requireReadRelation(truncatedName);
+      context.sendNotice(message + ", skipping");
+    }
+    return relation;
+  }
+
+  /** Needs no {@code cascade} for the dependencies among {@code relations}. */
+  void dropRelations(List<StoredRelation> relations, boolean cascade) {
+    Set<Long> droppedIds = relations.stream().map(StoredRelation::id).collect(Collectors.toSet());
+    Set<Long> visitedIds = new HashSet<>();
+    List<StoredRelation> ordered = new ArrayList<>();
+    relations.forEach(relation -> addAfterDependents(relation, visitedIds, ordered));
+    ordered.removeIf(relation -> !droppedIds.contains(relation.id()));
+    for (StoredRelation relation : ordered) {
+      switch (relation) {
+        case Table table -> transaction.dropTable(table.id(), cascade);
+        case View view -> transaction.dropView(view, cascade);
+      }
+    }
+  }
+
+  private void addAfterDependents(
+      StoredRelation relation, Set<Long> visitedIds, List<StoredRelation> ordered) {
+    if (visitedIds.add(relation.id())) {
+      getState()
+          .findDependents(relation.id())
+          .forEach(view -> addAfterDependents(view, visitedIds, ordered));
+      ordered.add(relation);
+    }
+  }
+
+  private CatalogState getState() {
+    return context.getSnapshot().getState();
+  }
+}
