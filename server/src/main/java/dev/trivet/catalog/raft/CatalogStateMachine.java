@@ -57,7 +57,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   }
 
   boolean hasStorageFailed() {
-    return hasStorageFailed;
+    return hasStorageFailed || logDirectory.hasSyncFailed();
   }
 
   /**
@@ -78,6 +78,19 @@ final class CatalogStateMachine extends BaseStateMachine {
   void syncMetadata() throws IOException {
     logDirectory.syncChanges();
     stateFile.saveState();
+    if (hasStorageFailed) {
+      throw new IOException("the catalog log in " + disk.getRoot() + " has failed");
+    }
+  }
+
+  /** Ratis replaces the snapshots' directory by the one that it has received, and syncs nothing. */
+  void syncReceivedSnapshot() {
+    logDirectory.syncOtherDirectories();
+  }
+
+  /** Must follow each append of a leader's entries, before the next one starts. */
+  void endAppend() {
+    logDirectory.setTruncating(false);
   }
 
   /** Returns false if {@code version} has not been applied within {@code timeout}. */
@@ -152,6 +165,13 @@ final class CatalogStateMachine extends BaseStateMachine {
     } catch (IOException | TrivetException e) {
       return CompletableFuture.failedFuture(new IOException(e.getMessage(), e));
     }
+  }
+
+  /** Ratis calls this during an append, when it queues the truncation of its files. */
+  @Override
+  public CompletableFuture<Void> truncate(long logIndex) {
+    logDirectory.setTruncating(true);
+    return CompletableFuture.completedFuture(null);
   }
 
   @Override

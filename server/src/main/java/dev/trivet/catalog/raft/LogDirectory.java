@@ -3,6 +3,9 @@ package dev.trivet.catalog.raft;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFile;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
 import dev.trivet.storage.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -11,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
@@ -18,16 +23,30 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 
-/** The directory in which Ratis writes the log's segments. */
+/**
+ * The directory in which Ratis writes the log's segments.
+ *
+ * <p>After a failed sync, Linux keeps the unwritten pages in its cache as clean ones, so a second
+ * sync succeeds without writing them. Therefore one failure fails every later sync of this member,
+ * and the next member {@linkplain #rewriteLastSegments rewrites} what may be affected.
+ */
 final class LogDirectory {
   private static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/current";
   private static final int MAX_LENGTH_BYTES = 4;
+
+  /** Ratis would take a segment's name with any suffix for a segment. */
+  private static final String COPY_NAME = DIRECTORY_NAME + "/segment-copy";
+
+  /** The open segment, and the one that was truncated before its creation. */
+  private static final int MAX_UNSYNCED_SEGMENT_COUNT = 2;
 
   /** The first byte of every entry. Testing it avoids a checksum at most offsets. */
   private static final int TERM_FIELD_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
 
   private final Disk disk;
   private List<String> syncedNames = List.of();
+  private volatile CompletableFuture<Void> lastSync = CompletableFuture.completedFuture(null);
+  private volatile boolean isTruncating;
 
   LogDirectory(Disk disk) {
     this.disk = disk;
@@ -76,10 +95,57 @@ final class LogDirectory {
     return entries;
   }
 
-  /** Makes the directories that Ratis has created at its start durable. */
-  void syncParentDirectories() {
-    List.of(RaftMember.GROUP_DIRECTORY_NAME, RaftMember.DIRECTORY_NAME, "")
-        .forEach(disk::syncDirectory);
+  /**
+   * Replaces the newest segments by durable copies, before Ratis opens them. Every start does this,
+   * because a failing disk cannot record that an earlier process's sync has failed.
+   */
+  void rewriteLastSegments() throws IOException {
+    List<Path> paths =
+        disk.list(DIRECTORY_NAME).stream()
+            .map(
+                name ->
+                    LogSegmentPath.matchLogSegment(disk.getRoot().resolve(DIRECTORY_NAME, name)))
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd).reversed())
+            .limit(MAX_UNSYNCED_SEGMENT_COUNT)
+            .map(LogSegmentPath::getPath)
+            .toList();
+    for (Path path : paths) {
+      byte[] bytes = Files.readAllBytes(path);
+      try {
+        try (DiskFile copy = disk.create(COPY_NAME)) {
+          copy.append(bytes, new IoAccount());
+          copy.sync();
+        }
+        disk.rename(COPY_NAME, DIRECTORY_NAME + "/" + path.getFileName());
+      } finally {
+        disk.delete(COPY_NAME);
+      }
+    }
+    if (!paths.isEmpty()) {
+      disk.syncDirectory(DIRECTORY_NAME);
+    }
+  }
+
+  /** Syncs the directories that Ratis creates at its start, and for a received snapshot. */
+  void syncOtherDirectories() {
+    runSync(
+        () ->
+            List.of(
+                    SnapshotStore.DIRECTORY_NAME,
+                    RaftMember.GROUP_DIRECTORY_NAME,
+                    RaftMember.DIRECTORY_NAME,
+                    "")
+                .forEach(this::syncDirectoryIfExists));
+  }
+
+  /** An append that truncates the log can delete a segment and create one of the same name. */
+  void setTruncating(boolean newIsTruncating) {
+    isTruncating = newIsTruncating;
+  }
+
+  boolean hasSyncFailed() {
+    return lastSync.isCompletedExceptionally();
   }
 
   /**
@@ -88,10 +154,29 @@ final class LogDirectory {
    */
   synchronized void syncChanges() throws IOException {
     List<String> names = disk.list(DIRECTORY_NAME);
-    if (!names.equals(syncedNames)) {
-      names.stream().filter(name -> !syncedNames.contains(name)).forEach(this::syncFileIfExists);
-      disk.syncDirectory(DIRECTORY_NAME);
+    if (isTruncating || !names.equals(syncedNames)) {
+      List<String> newNames = names.stream().filter(name -> !syncedNames.contains(name)).toList();
       syncedNames = names;
+      runSync(
+          () -> {
+            newNames.forEach(this::syncFileIfExists);
+            disk.syncDirectory(DIRECTORY_NAME);
+          });
+    } else {
+      Futures.await(lastSync);
+    }
+  }
+
+  /** Runs {@code sync} unless an earlier one has failed. An interrupt ends only the wait for it. */
+  private synchronized void runSync(Runnable sync) {
+    CompletableFuture<Void> previousSync = lastSync;
+    lastSync = previousSync.thenRunAsync(sync, Thread::startVirtualThread);
+    Futures.await(lastSync);
+  }
+
+  private void syncDirectoryIfExists(String name) {
+    if (disk.exists(name)) {
+      disk.syncDirectory(name);
     }
   }
 

@@ -15,6 +15,7 @@ import dev.trivet.node.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -101,6 +102,7 @@ final class RaftMember implements AutoCloseable {
     MemberStateFile stateFile = new MemberStateFile(disk, memberIds);
     stateMachine =
         new CatalogStateMachine(disk, logDirectory, stateFile, followers::triggerHeartbeats);
+    logDirectory.rewriteLastSegments();
     List<EntryChecksum> entries = logDirectory.listEntries();
     checkLogRange(entries, stateMachine.getStateMachineStorage());
     history = new HistoryGuard(transport.getNodeId(), disk, stateMachine, entries);
@@ -118,7 +120,7 @@ final class RaftMember implements AutoCloseable {
           division.getRaftConf().getCurrentPeers().stream()
               .map(peer -> peer.getId().toString())
               .toList());
-      logDirectory.syncParentDirectories();
+      logDirectory.syncOtherDirectories();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -336,7 +338,13 @@ final class RaftMember implements AutoCloseable {
 
     TermIndex logEnd = division.getRaftLog().getLastEntryTermIndex();
     // The log is empty if a snapshot has replaced all of it.
-    TermIndex last = logEnd == null ? stateMachine.getLastAppliedTermIndex() : logEnd;
+    TermIndex last =
+        logEnd == null
+            ? Collections.max(
+                List.of(
+                    stateMachine.getLastAppliedTermIndex(),
+                    stateMachine.getStateMachineStorage().getLastReceivedEntry()))
+            : logEnd;
     return new LogPosition(division.getInfo().getCurrentTerm(), last.getTerm(), last.getIndex());
   }
 

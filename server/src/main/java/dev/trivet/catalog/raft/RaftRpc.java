@@ -36,6 +36,7 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
@@ -71,8 +72,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   private final FollowerProgress followers;
   private final HistoryGuard history;
   private final CatalogStateMachine stateMachine;
-  private final Object appendLock = new Object();
-  private final AtomicInteger appendPollCount = new AtomicInteger();
+  private final AppendLock appendLock;
   private final AtomicInteger writeCount = new AtomicInteger();
   private final AtomicInteger voteCount = new AtomicInteger();
   private final AdvanceVotes votes = new AdvanceVotes(this::sendVoteRequest);
@@ -93,6 +93,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     this.transport = transport;
     this.guard = guard;
     this.timeout = timeout;
+    appendLock = new AppendLock(stateMachine::endAppend);
   }
 
   /** Starts passing incoming messages to {@code server}. */
@@ -125,6 +126,9 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     try {
       checkCandidate(request);
+      if (!request.getPreVote()) {
+        appendLock.awaitPendingWrite(timeout);
+      }
       // Ratis discards the vote of an empty log, so a survivor could never lead two replacements.
       // The guard has made such a vote safe, and Ratis counts a reply that names no last entry.
       return votes.requestVote(request).toBuilder().clearLastEntry().build();
@@ -306,15 +310,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         guard.checkLeader(request.getLeaderTerm());
         guard.checkSender(request.getServerRequest(), request.getLeaderTerm());
         history.checkAppend(request, server.getDivision(RaftMember.GROUP_ID).getRaftLog());
-        // A repeat must not be acknowledged while the first copy is still being synced.
-        synchronized (appendLock) {
-          appendPollCount.set(1);
-          try {
-            yield server.appendEntries(request);
-          } finally {
-            appendPollCount.set(0);
-          }
-        }
+        yield appendLock.appendEntries(server, request);
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto request =
@@ -322,18 +318,17 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
         guard.checkLeader(request.getLeaderTerm());
         guard.checkSender(request.getServerRequest(), request.getLeaderTerm());
         // No later entry may be acknowledged before the snapshot is durable.
-        synchronized (appendLock) {
-          yield request.getSnapshotChunk().getDone()
-              ? installLastChunk(server, request)
-              : server.installSnapshot(request);
-        }
+        yield appendLock.runExclusively(
+            () ->
+                request.getSnapshotChunk().getDone()
+                    ? installLastChunk(server, request)
+                    : server.installSnapshot(request));
       }
     };
   }
 
-  /** Returns how often it has been called during the append that is running, if any. */
   int pollAppend() {
-    return appendPollCount.getAndUpdate(count -> count == 0 ? 0 : count + 1);
+    return appendLock.pollAppend();
   }
 
   private RequestVoteReplyProto storeVote(RaftServer server, RequestVoteRequestProto request)
@@ -342,9 +337,23 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
     try {
       RequestVoteReplyProto reply = server.requestVote(request);
       stateMachine.syncMetadata();
+      if (reply.getServerReply().getSuccess()) {
+        checkReceivedSnapshot(TermIndex.valueOf(request.getCandidateLastEntry()));
+      }
       return reply;
     } finally {
       candidacy.endVote(startNanos);
+    }
+  }
+
+  /** Between purging the log and loading a received snapshot, Ratis votes as if it had neither. */
+  private void checkReceivedSnapshot(TermIndex candidateLastEntry) {
+    TermIndex receivedEntry = stateMachine.getStateMachineStorage().getLastReceivedEntry();
+    if (candidateLastEntry.compareTo(receivedEntry) < 0) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the candidate's log ends at %s, before the committed entry %s"
+              .formatted(candidateLastEntry, receivedEntry));
     }
   }
 
@@ -362,9 +371,13 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       stateMachine.getStateMachineStorage().syncReceivedChunks();
       SnapshotChunkProto.Builder end =
           chunk.toBuilder().clearFileChunks().setRequestIndex(chunk.getRequestIndex() + 1);
-      reply = server.installSnapshot(request.toBuilder().setSnapshotChunk(end).build());
+      stateMachine.getStateMachineStorage().recordReceipt(TermIndex.valueOf(chunk.getTermIndex()));
+      try {
+        return server.installSnapshot(request.toBuilder().setSnapshotChunk(end).build());
+      } finally {
+        stateMachine.syncReceivedSnapshot();
+      }
     }
-    stateMachine.getStateMachineStorage().syncReceivedSnapshot();
     return reply;
   }
 

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotStore implements StateMachineStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
-  private static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/sm";
+  static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/sm";
   private static final String RECEIVED_DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/tmp";
 
   /** The image after the log entry {@code lastEntry}. */
@@ -40,6 +40,7 @@ final class SnapshotStore implements StateMachineStorage {
 
   private final Disk disk;
   private volatile @Nullable SingleFileSnapshotInfo latest;
+  private volatile TermIndex lastReceivedEntry = TermIndex.valueOf(0, RaftLog.INVALID_LOG_INDEX);
 
   SnapshotStore(Disk disk) {
     this.disk = disk;
@@ -86,11 +87,16 @@ final class SnapshotStore implements StateMachineStorage {
     }
   }
 
-  /** Ratis replaces the whole directory by the one that it has received, and syncs nothing. */
-  void syncReceivedSnapshot() {
-    listSnapshots().forEach(lastEntry -> disk.syncFile(getFileName(lastEntry)));
-    disk.syncDirectory(DIRECTORY_NAME);
-    disk.syncDirectory(RaftMember.GROUP_DIRECTORY_NAME);
+  /** Must precede the replacement of the log by a snapshot that ends at {@code lastEntry}. */
+  void recordReceipt(TermIndex lastEntry) {
+    if (lastEntry.compareTo(lastReceivedEntry) > 0) {
+      lastReceivedEntry = lastEntry;
+    }
+  }
+
+  /** Returns the end of the newest received snapshot, which may not be the latest one yet. */
+  TermIndex getLastReceivedEntry() {
+    return lastReceivedEntry;
   }
 
   /**

@@ -65,7 +65,7 @@ abstract class RaftGroupFixture {
     transports.clear();
   }
 
-  private Transport openTransport(String nodeId) {
+  Transport openTransport(String nodeId) {
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     Transport transport =
         new Transport(new TransportConfig(nodeId, ++startCount, address, credential, 1, null));

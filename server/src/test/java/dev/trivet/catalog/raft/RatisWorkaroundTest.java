@@ -91,7 +91,7 @@ class RatisWorkaroundTest {
             PEER_ID,
             "getMemberId",
             RaftGroupMemberId.valueOf(PEER_ID, RaftMember.GROUP_ID)));
-    results.putAll(Map.of("isRunning", true, "isLeaderReady", true));
+    results.putAll(Map.of("isRunning", true, "isLeaderReady", true, "getCurrentTerm", 0L));
     results.putAll(
         Map.of("getStartIndex", 10L, "getMatchIndex", 14L, "getLastCommittedIndex", 14L));
     results.putAll(Map.of("FollowerInfo.getNextIndex", 15L, "RaftLog.getNextIndex", 20L));
