@@ -274,6 +274,7 @@ public final class Maintenance implements AutoCloseable {
       try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
         Activity activity = collector.pollCoordinators(snapshot.getState());
         MaintenanceRound round = new MaintenanceRound(node.getTransport(), membership);
+        repairer.beginRound();
         ClusterInventory inventory = round.fetchInventory(workers);
         CatalogState checked = foreignFiles.recordWorkers(snapshot.getState(), inventory);
         // The workers' fences cover a pause after the inventory, and this covers one before it.

@@ -2,14 +2,18 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
+import dev.trivet.coordinator.maintenance.CopyPlan.Copy;
 import dev.trivet.storage.FileInventory;
 import dev.trivet.storage.StorageMessages.Inventory;
 import dev.trivet.storage.StorageMessages.LoadInventory;
+import dev.trivet.storage.StorageMessages.SectionSource;
 import dev.trivet.storage.StoredLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The space that one round's moves may take on each worker. On one whose buckets do not fit, they
@@ -20,6 +24,9 @@ final class MoveSpace {
   /** The part of its capacity that stays free on a worker whose buckets do not fit. */
   private static final double RESERVED_FRACTION = 0.2;
 
+  private record SectionId(long loadId, int bucket) {}
+
+  private final Set<SectionId> copyingSections = new HashSet<>();
   private final Map<Long, Placement> placementsByLoad = new HashMap<>();
   private final Map<Long, List<FileInventory>> filesByLoad = new HashMap<>();
   private final Map<Long, Map<Integer, Long>> sectionBytesByLoad = new HashMap<>();
@@ -28,7 +35,8 @@ final class MoveSpace {
   private final Map<String, Long> maxBytesByNode = new HashMap<>();
   private final Map<String, Long> repairBytesByNode = new HashMap<>();
 
-  MoveSpace(CatalogSnapshot snapshot, ClusterInventory inventory) {
+  /** Reserves the space of the {@code startedCopies} of earlier rounds. */
+  MoveSpace(CatalogSnapshot snapshot, ClusterInventory inventory, List<Copy> startedCopies) {
     inventory.replies().values().stream()
         .flatMap(reply -> reply.loads().stream())
         .forEach(
@@ -56,11 +64,12 @@ final class MoveSpace {
               maxBytesByNode.put(nodeId, maxBytes);
               availableBytesByNode.put(nodeId, computeAvailableBytes(nodeId, reply, maxBytes));
             });
+    startedCopies.forEach(copy -> reserveStartedCopy(copy, inventory));
   }
 
-  /** Returns the size of the sections that the placement gives a worker, and that it lacks. */
-  private long getIncomingBytes(String nodeId) {
-    return incomingBytesByNode.getOrDefault(nodeId, 0L);
+  /** Returns whether a copy of the section has started, and is not yet in the inventory. */
+  boolean isCopying(long loadId, int bucket) {
+    return copyingSections.contains(new SectionId(loadId, bucket));
   }
 
   /** Returns the size of a section, or 0 if no worker has listed it. */
@@ -97,6 +106,18 @@ final class MoveSpace {
     return true;
   }
 
+  private void reserveStartedCopy(Copy copy, ClusterInventory inventory) {
+    long loadId = copy.request().loadId();
+    for (SectionSource section : copy.request().sections()) {
+      if (!inventory.getBuckets(copy.targetId(), loadId).contains(section.bucket())) {
+        long bytes = getSectionBytes(loadId, section.bucket());
+        copyingSections.add(new SectionId(loadId, section.bucket()));
+        reserveSpace(List.of(copy.targetId()), bytes);
+        repairBytesByNode.merge(copy.targetId(), bytes, Long::sum);
+      }
+    }
+  }
+
   private Map<Integer, Long> collectSectionBytes(long loadId) {
     Map<Integer, Long> bytesByBucket = new HashMap<>();
     filesByLoad
@@ -107,7 +128,7 @@ final class MoveSpace {
 
   private long computeAvailableBytes(String nodeId, Inventory reply, long maxBytes) {
     long capacityBytes = reply.freeBytes();
-    long growthBytes = getIncomingBytes(nodeId);
+    long growthBytes = incomingBytesByNode.getOrDefault(nodeId, 0L);
     for (LoadInventory load : reply.loads()) {
       capacityBytes += load.storedBytes();
       Placement placement = placementsByLoad.get(load.loadId());

@@ -10,7 +10,6 @@ import java.util.Map;
 
 /**
  * Limits the rate at which each worker sends and receives sections that already have two copies.
- * Small steps also keep a round short, so the repair of a lost copy never waits long for a move.
  */
 final class MoveThrottle {
   /** The part of a worker's disk or link rate, whichever is lower, that moves may use. */

@@ -39,7 +39,7 @@ record PinnedLoads(
     Set<String> coordinatorIds,
     Set<String> silentIds) {
   /** A load on the workers of one replica map. */
-  record PinnedLoad(long loadId, BucketSet buckets, long replicaMapId, long storedBytes) {}
+  record PinnedLoad(long loadId, BucketSet buckets, long replicaMapId) {}
 
   static PinnedLoads createEmpty() {
     return new PinnedLoads(
@@ -167,7 +167,7 @@ record PinnedLoads(
   }
 
   private PinnedLoad addLoad(StoredLoad load, ReplicaMap map) {
-    PinnedLoad pinned = new PinnedLoad(load.loadId(), load.buckets(), map.id(), load.storedBytes());
+    PinnedLoad pinned = new PinnedLoad(load.loadId(), load.buckets(), map.id());
     loads.add(pinned);
     replicaMaps.put(map.id(), map);
     return pinned;

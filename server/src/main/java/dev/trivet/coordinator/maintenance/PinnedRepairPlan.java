@@ -2,6 +2,7 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
+import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
 import dev.trivet.coordinator.maintenance.PinnedLoads.PinnedLoad;
 import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
@@ -53,7 +54,7 @@ final class PinnedRepairPlan {
     this.unwritableIds = unwritableIds;
     this.space = space;
     separation = new HostSeparation(this.placement, inventory.hostsByNode());
-    copies = new CopyPlan(load.loadId(), inventory);
+    copies = new CopyPlan(load.loadId(), inventory, space);
     Map<Integer, List<String>> holdersByBucket = inventory.getHolders(load.loadId());
     for (int bucket : load.buckets().stream().toArray()) {
       List<String> holders = holdersByBucket.getOrDefault(bucket, List.of());
@@ -86,7 +87,6 @@ final class PinnedRepairPlan {
     return Optional.of(
         new Repairer.Repair(
             copies,
-            load.storedBytes(),
             () -> {
               publishMoves(round, coordinatorIds);
               return Optional.empty();
@@ -156,10 +156,11 @@ final class PinnedRepairPlan {
       if (!holders.contains(nodeId) && placement.isMember(nodeId) && isUp(nodeId)) {
         laggingNodeIds.add(nodeId);
         if (!unwritableIds.contains(nodeId)
+            && !space.isCopying(load.loadId(), bucket)
             && (holders.isEmpty()
                 || space.tryReserveRepair(
                     List.of(nodeId), space.getSectionBytes(load.loadId(), bucket), copies))) {
-          copies.addCopy(nodeId, bucket, holders, false);
+          copies.addCopy(nodeId, bucket, holders, Purpose.REPAIR);
         }
       }
     }

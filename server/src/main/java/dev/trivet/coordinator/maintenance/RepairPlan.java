@@ -4,6 +4,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.catalog.Table;
+import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
 import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StoredLoad;
@@ -39,7 +40,10 @@ final class RepairPlan {
   private final List<SectionRepair> substituteRepairs = new ArrayList<>();
   private final List<SectionRepair> balancingMoves = new ArrayList<>();
   private boolean hasRepairs;
-  private boolean hasDeferredMoves;
+  private boolean hasCopiedMoves;
+
+  /** Whether a section waits for the throttle, or for the copy of an earlier round. */
+  private boolean isWaiting;
 
   private RepairPlan(
       StoredLoad load,
@@ -54,7 +58,7 @@ final class RepairPlan {
     this.throttle = throttle;
     this.space = space;
     this.inventory = inventory;
-    copies = new CopyPlan(load.loadId(), inventory);
+    copies = new CopyPlan(load.loadId(), inventory, space);
     this.placement = placement.withCoarserBuckets(replicaMap.getBucketCount());
     separation = new HostSeparation(this.placement, inventory.hostsByNode());
     currentReplicas = ReplicaMaps.listReplicas(replicaMap);
@@ -110,9 +114,9 @@ final class RepairPlan {
     return copies;
   }
 
-  /** Returns whether the plan only waits for the throttle. */
-  boolean isDeferred() {
-    return hasDeferredMoves && copies.isEmpty() && movedReplicas.isEmpty();
+  /** Returns whether a plan that is not empty may change the load's map without another copy. */
+  boolean canChangeMap() {
+    return hasCopiedMoves || (!isWaiting && copies.isEmpty());
   }
 
   /**
@@ -127,7 +131,7 @@ final class RepairPlan {
   boolean isEmpty() {
     return copies.isEmpty()
         && movedReplicas.isEmpty()
-        && !hasDeferredMoves
+        && !isWaiting
         && (replicaMap.nodeIds().stream().allMatch(placement::isMember)
             || getRepairedMap((_, _) -> true).id() == replicaMap.id());
   }
@@ -165,6 +169,7 @@ final class RepairPlan {
     if (current.equals(placed) && holders.containsAll(placed)) {
       return;
     }
+    isWaiting |= space.isCopying(load.loadId(), bucket);
     List<String> preferred = Stream.concat(placed.stream(), current.stream()).toList();
     Set<String> excluded = new HashSet<>(noCopyIds);
     Set<String> keptIds = new HashSet<>(holders);
@@ -198,12 +203,15 @@ final class RepairPlan {
         && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty()) {
       return;
     }
+    hasRepairs |= !holders.isEmpty() && !targets.isEmpty();
+    if (space.isCopying(load.loadId(), bucket)) {
+      return;
+    }
     // A section without a holder has a request of its own, and may be beyond repair.
     if (holders.isEmpty()) {
       planCopies(bucket, holders, chosen);
       return;
     }
-    hasRepairs |= !targets.isEmpty();
     if (placement.homes().get(bucket).containsAll(targets)) {
       planRepair(new SectionRepair(bucket, holders, chosen));
     } else {
@@ -220,7 +228,9 @@ final class RepairPlan {
   /** A move that is held or lacks space is not deferred, which would delay the load's deletions. */
   private void planMove(SectionRepair move, boolean isHeld) {
     List<String> targets = listTargets(move.holders, move.chosen);
-    if (space.hasSpace(targets, space.getSectionBytes(load.loadId(), move.bucket))) {
+    if (space.isCopying(load.loadId(), move.bucket)) {
+      addLaggingNodes(move.bucket, move.holders);
+    } else if (space.hasSpace(targets, space.getSectionBytes(load.loadId(), move.bucket))) {
       addLaggingNodes(move.bucket, move.holders);
       if (move.chosen.size() >= placement.getReplicaCount() && (targets.isEmpty() || !isHeld)) {
         planCopies(move.bucket, move.holders, move.chosen);
@@ -247,22 +257,33 @@ final class RepairPlan {
     List<String> targets = listTargets(holders, chosen);
     // A worker that gives the bucket up is the first source, since queries no longer scan it there.
     List<String> sources = holders.stream().sorted(Comparator.comparing(chosen::contains)).toList();
+    boolean isMove =
+        holders.size() >= placement.getReplicaCount()
+            && !(separation.isOnOneHost(currentReplicas.get(bucket))
+                && !separation.isOnOneHost(chosen));
     if (!targets.isEmpty()
-        && holders.size() >= placement.getReplicaCount()
-        && !(separation.isOnOneHost(currentReplicas.get(bucket)) && !separation.isOnOneHost(chosen))
+        && isMove
         && !throttle.tryReserve(
             Stream.concat(Stream.of(sources.getFirst()), targets.stream()).toList(),
             load.getSectionBytes())) {
-      hasDeferredMoves = true;
+      isWaiting = true;
       return;
     }
     space.reserveSpace(targets, space.getSectionBytes(load.loadId(), bucket));
-    targets.forEach(
-        nodeId ->
-            copies.addCopy(
-                nodeId, bucket, sources, !placement.homes().get(bucket).contains(nodeId)));
+    for (String nodeId : targets) {
+      Purpose repairPurpose =
+          placement.homes().get(bucket).contains(nodeId) ? Purpose.REPAIR : Purpose.SUBSTITUTION;
+      copies.addCopy(nodeId, bucket, sources, isMove ? Purpose.MOVE : repairPurpose);
+    }
     if (!chosen.equals(currentReplicas.get(bucket))) {
       movedReplicas.put(bucket, chosen);
+      hasCopiedMoves |= targets.isEmpty();
+      // A ready worker's partner may stop, and queries read only the copies that the map names.
+      if (!holders.containsAll(currentReplicas.get(bucket))) {
+        placement.getReplicas(bucket).stream()
+            .filter(nodeId -> !currentReplicas.get(bucket).contains(nodeId))
+            .forEach(laggingNodeIds::add);
+      }
     }
   }
 }

@@ -7,6 +7,8 @@ import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.maintenance.CopyPlan.Copy;
+import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.io.Clock;
@@ -18,10 +20,8 @@ import dev.trivet.storage.ReplicaMap;
 import dev.trivet.storage.StorageMessages.CopySections;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,9 +30,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,12 +44,10 @@ final class Repairer {
   /** Bounds the size of a round's catalog entry. */
   private static final int MAX_MOVES_PER_ROUND = 256;
 
-  /** Small loads are copied together, because each mostly waits behind queries. */
-  private static final int MAX_BATCH_SIZE = 16;
+  /** Loads are confirmed together, because each confirmation mostly waits behind queries. */
+  private static final int CONFIRMATION_BATCH_SIZE = 16;
 
-  private static final long MAX_BATCH_BYTES = 4 << 20;
-
-  /** Covers a round with its copies and pauses, so that moves reach their rate. */
+  /** Covers a slow round, so that moves reach their rate. */
   private static final int MOVE_WINDOW_ROUNDS = 3;
 
   /** The errors of a copy that its target's disks cause. Its sources cause other ones. */
@@ -58,8 +57,8 @@ final class Repairer {
   /** Attempts on sections that are beyond repair take at most a tenth of the time. */
   private static final int RETRY_DELAY_RATIO = 9;
 
-  /** {@code confirmMove} runs after the copies, and returns the change that records them. */
-  record Repair(CopyPlan copies, long storedBytes, Supplier<Optional<Change>> confirmMove) {}
+  /** {@code confirmMove} returns the change that records the copies which have ended. */
+  record Repair(CopyPlan copies, Supplier<Optional<Change>> confirmMove) {}
 
   /**
    * The work of one round.
@@ -73,6 +72,7 @@ final class Repairer {
   private final Clock clock;
   private final NodeConfig.Timing timing;
   private final MoveThrottle throttle;
+  private final CopyScheduler scheduler;
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
   private final Map<String, Long> unwritableSinceNanos = new ConcurrentHashMap<>();
 
@@ -80,12 +80,17 @@ final class Repairer {
   private final Map<Long, Long> retryNanosByLoad = new ConcurrentHashMap<>();
 
   Repairer(Catalog catalog, Clock clock, NodeConfig.Timing timing) {
-
     this.catalog = catalog;
     this.clock = clock;
     this.timing = timing;
     throttle =
         new MoveThrottle(clock, timing.maintenanceInterval().multipliedBy(MOVE_WINDOW_ROUNDS));
+    scheduler = new CopyScheduler(clock, timing.failureTimeout());
+  }
+
+  /** Must precede the inventory that {@link #planRepairs} gets. */
+  void beginRound() {
+    scheduler.beginRound();
   }
 
   /**
@@ -155,7 +160,8 @@ final class Repairer {
         .values()
         .removeIf(since -> hasElapsed(since, timing.failureTimeout().multipliedBy(2)));
     throttle.updateRates(workers);
-    MoveSpace space = new MoveSpace(snapshot, inventory);
+    List<Copy> startedCopies = scheduler.beginPlanning();
+    MoveSpace space = new MoveSpace(snapshot, inventory, startedCopies);
     List<Repair> repairs = new ArrayList<>();
     Set<Long> loadIds = new HashSet<>();
     Set<String> laggingIds = new HashSet<>();
@@ -167,13 +173,7 @@ final class Repairer {
         laggingIds.addAll(plan.getLaggingNodeIds());
         if (!plan.isEmpty()) {
           loadIds.add(load.loadId());
-          if (!plan.isDeferred()) {
-            repairs.add(
-                new Repair(
-                    plan.getCopies(),
-                    load.storedBytes(),
-                    () -> confirmMove(round, table, load, plan)));
-          }
+          repairs.add(new Repair(plan.getCopies(), () -> confirmMove(round, table, load, plan)));
         }
       }
     }
@@ -182,6 +182,7 @@ final class Repairer {
       laggingIds.addAll(plan.getLaggingNodeIds());
       plan.createRepair(round, pinned.coordinatorIds()).ifPresent(repairs::add);
     }
+    startedCopies.forEach(copy -> loadIds.add(copy.request().loadId()));
     repairs.forEach(repair -> loadIds.add(repair.copies.getLoadId()));
     laggingIds.addAll(
         pinned.findPendingCopyTargets(
@@ -192,26 +193,24 @@ final class Repairer {
   }
 
   /**
-   * Copies first and records afterwards, so the catalog never names a copy that is not synced. It
-   * starts no copy after the failure timeout, by when the plans may be out of date.
+   * Starts the planned copies, and records those of earlier rounds that have ended, so the catalog
+   * never names a copy that is not synced.
    */
   void runRepairs(MaintenanceRound round, PlannedRepairs planned) {
+    scheduler.submitTasks(
+        planned.repairs.stream()
+            .flatMap(repair -> createTasks(round, repair.copies).stream())
+            .toList());
     long startNanos = clock.getNanoTime();
     List<Change> moves = new ArrayList<>();
-    Deque<Repair> remaining = new ArrayDeque<>(planned.repairs);
-    while (!remaining.isEmpty()
-        && moves.size() < MAX_MOVES_PER_ROUND
-        && !hasElapsed(startNanos, timing.failureTimeout())) {
-      List<CompletableFuture<Optional<Change>>> batch = new ArrayList<>();
-      long batchBytes = 0;
-      while (!remaining.isEmpty()
-          && batch.size() < MAX_BATCH_SIZE
-          && batchBytes < MAX_BATCH_BYTES) {
-        Repair repair = remaining.remove();
-        batchBytes += repair.storedBytes;
-        batch.add(Futures.supplyAsync(() -> runRepair(round, repair)));
+    for (List<Repair> batch :
+        planned.repairs.stream().gather(Gatherers.windowFixed(CONFIRMATION_BATCH_SIZE)).toList()) {
+      if (moves.size() >= MAX_MOVES_PER_ROUND || hasElapsed(startNanos, timing.failureTimeout())) {
+        break;
       }
-      Futures.awaitAll(batch).forEach(move -> move.ifPresent(moves::add));
+      Futures.awaitAll(
+              batch.stream().map(repair -> Futures.supplyAsync(repair.confirmMove)).toList())
+          .forEach(move -> move.ifPresent(moves::add));
     }
     if (!moves.isEmpty()) {
       moves.addFirst(new Change.RequireEpoch(planned.epoch));
@@ -219,27 +218,37 @@ final class Repairer {
     }
   }
 
-  private Optional<Change> runRepair(MaintenanceRound round, Repair repair) {
-    long startNanos = clock.getNanoTime();
-    boolean hasSucceeded = true;
-    for (Map<String, CopySections> requests : repair.copies.getCopies()) {
-      hasSucceeded &= copySections(round, requests);
+  private List<CopyScheduler.Task> createTasks(MaintenanceRound round, CopyPlan plan) {
+    List<CopyScheduler.Task> tasks = new ArrayList<>();
+    List<Copy> reconstructions = new ArrayList<>();
+    for (Copy copy : plan.listCopies()) {
+      if (copy.purpose() == Purpose.RECONSTRUCTION) {
+        reconstructions.add(copy);
+      } else {
+        tasks.add(
+            new CopyScheduler.Task(
+                List.of(copy), () -> copySections(round, Map.of(copy.targetId(), copy.request()))));
+      }
     }
-    if (hasSucceeded && repair.storedBytes >= MAX_BATCH_BYTES) {
-      // Repair takes at most half of any disk's or link's time. The time of a small copy is mostly
-      // its wait behind queries, which is no reason to pause.
-      clock.sleep(Duration.ofNanos(clock.getNanoTime() - startNanos));
+    if (!reconstructions.isEmpty() && !retryNanosByLoad.containsKey(plan.getLoadId())) {
+      tasks.add(
+          new CopyScheduler.Task(
+              reconstructions,
+              () -> reconstructSections(round, plan.getLoadId(), reconstructions)));
     }
-    if (!retryNanosByLoad.containsKey(repair.copies.getLoadId())) {
-      reconstructSections(round, repair.copies);
-    }
-    return repair.confirmMove.get();
+    return tasks;
   }
 
-  private void reconstructSections(MaintenanceRound round, CopyPlan copies) {
+  private void reconstructSections(MaintenanceRound round, long loadId, List<Copy> copies) {
+    Map<Integer, Map<String, CopySections>> requestsByBucket =
+        copies.stream()
+            .collect(
+                Collectors.groupingBy(
+                    copy -> copy.request().sections().getFirst().bucket(),
+                    Collectors.toMap(Copy::targetId, Copy::request)));
     long failedNanos = 0;
-    // Failures must not delay the next round for long, nor always precede the same sections.
-    List<Map<String, CopySections>> remaining = new ArrayList<>(copies.getReconstructions());
+    // Failures must not delay other loads for long, nor always precede the same sections.
+    List<Map<String, CopySections>> remaining = new ArrayList<>(requestsByBucket.values());
     Collections.shuffle(remaining);
     while (!remaining.isEmpty() && failedNanos < timing.failureTimeout().toNanos()) {
       Map<String, CopySections> requests = remaining.removeLast();
@@ -248,13 +257,16 @@ final class Repairer {
         failedNanos += clock.getNanoTime() - startNanos;
         long delayNanos =
             Math.max(RETRY_DELAY_RATIO * failedNanos, timing.failureTimeout().toNanos());
-        retryNanosByLoad.put(copies.getLoadId(), clock.getNanoTime() + delayNanos);
+        retryNanosByLoad.put(loadId, clock.getNanoTime() + delayNanos);
       }
     }
   }
 
   private static Optional<Change> confirmMove(
       MaintenanceRound round, Table table, StoredLoad load, RepairPlan plan) {
+    if (!plan.canChangeMap()) {
+      return Optional.empty();
+    }
     ReplicaMap repaired =
         plan.getRepairedMap(round.confirmCopies(load.loadId(), plan.streamMoveTargets()));
     return repaired.id() == load.replicaMapId()

@@ -197,14 +197,13 @@ class MoveSpaceTest {
     ClusterInventory inventory = createInventory();
     PinnedRepairPlan plan =
         new PinnedRepairPlan(
-            new PinnedLoads.PinnedLoad(
-                load.loadId(), load.buckets(), load.replicaMapId(), load.storedBytes()),
+            new PinnedLoads.PinnedLoad(load.loadId(), load.buckets(), load.replicaMapId()),
             mapsByLoad.get(load.loadId()),
             true,
             placement,
             inventory,
             Set.of(),
-            new MoveSpace(snapshot, inventory));
+            new MoveSpace(snapshot, inventory, List.of()));
     assertThat(plan.getLaggingNodeIds()).contains("w2");
   }
 
@@ -217,10 +216,46 @@ class MoveSpaceTest {
     assertThat(throttle.tryReserve(placement.getNodeIds(), Integer.MAX_VALUE)).isTrue();
     RepairPlan plan =
         RepairPlan.planLoads(
-                snapshot, inventory, Set.of(), throttle, new MoveSpace(snapshot, inventory))
+                snapshot,
+                inventory,
+                Set.of(),
+                throttle,
+                new MoveSpace(snapshot, inventory, List.of()))
             .get(1L);
     assertThat(ReplicaMaps.listReplicas(plan.getRepairedMap((_, _) -> true)))
         .isEqualTo(placement.replicas());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void runningCopyIsNotOrderedAgainAndKeepsItsSpace(boolean isRepair) {
+    storeLoads(1, 0.7);
+    String targetId = isRepair ? "w2" : "w3";
+    files.removeIf(file -> file.nodeId.equals(targetId));
+    placement = placement.withNodes(createNodes(isRepair ? 3 : 4));
+    capacityBytesByNode.putIfAbsent(targetId, capacityBytesByNode.get("w0"));
+    CatalogSnapshot snapshot = createSnapshot();
+    ClusterInventory inventory = createInventory();
+    MoveThrottle throttle = new MoveThrottle(Clock.getSystemClock(), Duration.ofDays(1));
+    List<CopyPlan.Copy> copies =
+        RepairPlan.planLoads(
+                snapshot,
+                inventory,
+                Set.of(),
+                throttle,
+                new MoveSpace(snapshot, inventory, List.of()))
+            .get(1L)
+            .getCopies()
+            .listCopies();
+    assertThat(copies).isNotEmpty();
+
+    MoveSpace space = new MoveSpace(snapshot, inventory, copies);
+    RepairPlan plan = RepairPlan.planLoads(snapshot, inventory, Set.of(), throttle, space).get(1L);
+    assertThat(plan.getCopies().listCopies()).isEmpty();
+    assertThat(plan.isEmpty()).isFalse();
+    assertThat(plan.canChangeMap()).isFalse();
+    assertThat(plan.getLaggingNodeIds()).contains(targetId);
+    assertThat(space.hasSpace(List.of(targetId), getFreeBytes(targetId) / 2)).isFalse();
   }
 
   private static LongStream streamSectionBytes(long loadId, BucketSet buckets) {
@@ -346,7 +381,7 @@ class MoveSpaceTest {
     failedRoundsByNode.values().removeIf(failed -> roundNumber - failed > UNWRITABLE_ROUND_COUNT);
     CatalogSnapshot snapshot = createSnapshot();
     ClusterInventory inventory = createInventory();
-    MoveSpace space = new MoveSpace(snapshot, inventory);
+    MoveSpace space = new MoveSpace(snapshot, inventory, List.of());
     MoveThrottle throttle = new MoveThrottle(Clock.getSystemClock(), Duration.ofDays(1));
     Set<Long> movingIds = new HashSet<>();
     laggingIds.clear();
@@ -357,8 +392,8 @@ class MoveSpaceTest {
               if (!plan.isEmpty()) {
                 movingIds.add(loadId);
                 plan.getCopies()
-                    .getCopies()
-                    .forEach(requests -> requests.forEach(this::copySections));
+                    .listCopies()
+                    .forEach(copy -> copySections(copy.targetId(), copy.request()));
                 mapsByLoad.put(
                     loadId,
                     plan.getRepairedMap(
