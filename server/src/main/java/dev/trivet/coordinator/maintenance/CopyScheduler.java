@@ -120,7 +120,8 @@ final class CopyScheduler {
   synchronized void submitTasks(List<Task> tasks) {
     deadlineNanos = clock.getNanoTime() + planTimeout.toNanos();
     tasks.stream()
-        .sorted(Comparator.comparing((Task task) -> task.purpose).thenComparing(task -> task.bytes))
+        .sorted(
+            Comparator.comparing((Task task) -> task.purpose).thenComparingLong(task -> task.bytes))
         .forEachOrdered(
             task ->
                 queuesByTarget
