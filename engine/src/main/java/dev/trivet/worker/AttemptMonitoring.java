@@ -1,6 +1,7 @@
 package dev.trivet.worker;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.trivet.execution.MemoryPool;
@@ -10,6 +11,7 @@ import dev.trivet.execution.pipeline.TopThreshold;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.NodeRates;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.OperatorMetric;
@@ -33,7 +35,7 @@ final class AttemptMonitoring {
   private final MemoryPool grant;
   private final List<Disk> disks;
   private final Clock clock;
-  private final int laneCount;
+  private final NodeRates rates;
   private final long startNanos;
   private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
   private long peakMemoryBytes;
@@ -46,25 +48,31 @@ final class AttemptMonitoring {
     threshold = analysis.getThreshold();
     disks = worker.disks;
     clock = worker.clock;
-    laneCount = worker.sizing.laneCount();
+    rates =
+        requireNonNullElse(
+            worker.latestRates,
+            new NodeRates(List.of(), Double.POSITIVE_INFINITY, worker.sizing.laneCount()));
     startNanos = clock.getNanoTime();
   }
 
   synchronized WorkerReport getReport() {
     peakMemoryBytes = Math.max(peakMemoryBytes, grant.takePeakBytes());
+    double operatorCpuSeconds = profiler.sumMetric(OperatorMetric.CPU_NANOS) / 1e9;
+    double elapsedSeconds = clock.getSecondsSince(startNanos);
+    // A throttle allows bursts, and a measured rate can be lower than the present one.
     FragmentStatistics statistics =
         new FragmentStatistics(
             account.getDiskBytes(),
-            account.getDiskBusySeconds(),
+            Math.min(elapsedSeconds, account.getDiskBusySeconds()),
             profiler.sumMetric(OperatorMetric.SPILLED_BYTES),
             account.getSentBytes(),
             account.getReceivedBytes(),
-            account.getLinkBusySeconds(),
+            Math.min(elapsedSeconds, getLinkBusySeconds()),
             (OPERATING_SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e9,
-            profiler.sumMetric(OperatorMetric.CPU_NANOS) / 1e9,
-            laneCount,
+            operatorCpuSeconds,
+            Math.min(elapsedSeconds, operatorCpuSeconds / rates.coreCount()),
             peakMemoryBytes,
-            clock.getSecondsSince(startNanos),
+            elapsedSeconds,
             profiler.getOutputRowCount());
     return new WorkerReport(statistics, profiler.getProgress(), profiler.readMetrics());
   }
@@ -82,5 +90,13 @@ final class AttemptMonitoring {
 
   void raiseThreshold(long score) {
     requireNonNull(threshold, "the fragment has no limited sort").raiseThreshold(score);
+  }
+
+  /** A link without a throttle reports no busy time, so its bytes count at its measured rate. */
+  private double getLinkBusySeconds() {
+    double throttledSeconds = account.getLinkBusySeconds();
+    return throttledSeconds > 0
+        ? throttledSeconds
+        : Math.max(account.getSentBytes(), account.getReceivedBytes()) / rates.linkBytesPerSecond();
   }
 }

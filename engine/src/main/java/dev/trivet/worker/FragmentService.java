@@ -13,6 +13,7 @@ import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.MessageWatch;
+import dev.trivet.io.NodeRates;
 import dev.trivet.io.Reply;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.Transport;
@@ -39,6 +40,7 @@ import dev.trivet.node.RateService;
 import dev.trivet.storage.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +58,9 @@ public final class FragmentService implements AutoCloseable {
   final CpuScheduler cpu;
   final Sizing sizing;
   final TemporarySpace space;
+
+  /** The rates at the start of the latest fragment; null before the first calibration. */
+  volatile @Nullable NodeRates latestRates;
 
   private final WorkerQueries queries;
   private final RateService rates;
@@ -135,7 +140,7 @@ public final class FragmentService implements AutoCloseable {
     long startNanos = System.nanoTime();
     CompletableFuture<Void> end = new CompletableFuture<>();
     // The rates' sampling intervals start and end with fragments, so that they have no idle time.
-    rates.updateRates();
+    latestRates = rates.updateRates();
     try {
       WorkerQuery query = queries.open(request.queryId(), call.sourceNodeId());
       request.releasedAttemptIds().forEach(id -> Futures.await(query.abortAttempt(id)));

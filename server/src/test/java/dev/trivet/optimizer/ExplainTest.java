@@ -38,7 +38,7 @@ class ExplainTest {
   @Test
   void sumsEachWorkersMeasurementsOverFragments() {
     FragmentStatistics worker =
-        new FragmentStatistics(100, 0.5, 0, 20, 30, 0, 0.25, 0.2, 1, 4000, 1, 7);
+        new FragmentStatistics(100, 0.5, 0, 20, 30, 0, 0.25, 0.2, 0.2, 4000, 1, 7);
     QueryStatistics statistics =
         new QueryStatistics(
             0.02, 0, 3, 7, 0, 0, List.of(createRun(0, 2, 0, worker), createRun(1, 1, 1.5, worker)));

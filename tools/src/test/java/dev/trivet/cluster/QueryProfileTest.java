@@ -144,7 +144,7 @@ class QueryProfileTest {
     assertThat(plan.required("nodes")).hasSize(2);
     assertThat(plan.required("discarded_cpu_seconds").asDouble()).isPositive();
     assertThat(sumValues(plan, "Broadcast", "row_count")).isEqualTo(2.0 * FACT_ROW_COUNT);
-    assertThat(query.getProgress().getDoneFraction()).isStrictlyBetween(0.0, 0.2);
+    assertThat(query.getProgress().getDoneFraction().orElseThrow()).isStrictlyBetween(0.0, 0.05);
   }
 
   private static void waitForRows(QueryRecord query, String operatorPrefix, int attemptCount) {

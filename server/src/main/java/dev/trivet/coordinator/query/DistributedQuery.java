@@ -54,7 +54,7 @@ final class DistributedQuery {
     crashes = new CrashCounter(runner);
     resources = runner.diagnoser.callWithConfirmedView(this::selectResources);
     OptimizedPlan plan = runner.optimize(request, resources.workers());
-    profiler = new QueryProfiler(runner.clock, request, plan, startNanos);
+    profiler = new QueryProfiler(runner.clock, request, plan, resources.workers(), startNanos);
     execution = new PlanExecution(runner, request, queryId, profiler, plan);
   }
 

@@ -2,8 +2,10 @@ package dev.trivet.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
 import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.explain.ProgressEstimator;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.OperatorStatistics;
@@ -36,6 +38,7 @@ final class QueryProfiler {
   private final Clock clock;
   private final QueryProgress progress;
   private final long startNanos;
+  private final int laneCount;
   private final Map<Long, Long> tableRowCounts = new HashMap<>();
   private final Map<Integer, Integer> attemptCounts = new HashMap<>();
   private final SortedMap<Integer, FragmentRun> runs = new TreeMap<>();
@@ -51,15 +54,20 @@ final class QueryProfiler {
   private double planningSeconds;
   private double queuedSeconds;
   private double endSeconds = Double.POSITIVE_INFINITY;
-  private double doneFraction;
   private int replanCount;
 
   /** Creates the profiler of a query that has been planned since {@code startNanos}. */
-  QueryProfiler(Clock clock, QueryRequest request, OptimizedPlan plan, long startNanos) {
+  QueryProfiler(
+      Clock clock,
+      QueryRequest request,
+      OptimizedPlan plan,
+      List<WorkerStatus> workers,
+      long startNanos) {
     this.clock = clock;
     this.plan = plan;
     this.startNanos = startNanos;
     progress = request.progress();
+    laneCount = workers.stream().mapToInt(WorkerStatus::laneCount).sum();
     planningSeconds = clock.getSecondsSince(startNanos);
     for (Scan scan : Plans.findNodes(request.query().root(), Scan.class)) {
       tableRowCounts.computeIfAbsent(
@@ -85,7 +93,6 @@ final class QueryProfiler {
     discardUncommittedAttempt();
     List.copyOf(runReports.tailMap(keptFragmentCount).keySet()).forEach(this::discardRun);
     plan = newPlan;
-    doneFraction = 0;
     progress.setPlan(newPlan);
     var _ = publishStatistics(0);
   }
@@ -117,7 +124,7 @@ final class QueryProfiler {
   }
 
   synchronized QueryStatistics publishStatistics(long resultRowCount) {
-    ProgressEstimator estimator = new ProgressEstimator(plan, tableRowCounts, runs);
+    ProgressEstimator estimator = new ProgressEstimator(plan, tableRowCounts, runs, laneCount);
     AttemptRunner attempt = uncommittedAttempt;
     if (attempt != null) {
       Map<String, WorkerReport> reports = attempt.getReports().copyReports();
@@ -127,8 +134,6 @@ final class QueryProfiler {
           .reduce(FragmentProgress::add)
           .ifPresent(counters -> estimator.setRunningAttempt(counters, attempt.getLayout()));
     }
-    // Better estimates can lower the fraction, but only lost work moves the progress back.
-    doneFraction = Math.max(doneFraction, estimator.estimateDoneFraction());
     QueryStatistics statistics =
         new QueryStatistics(
             planningSeconds,
@@ -138,7 +143,7 @@ final class QueryProfiler {
             replanCount,
             discardedReports.stream().mapToDouble(AttemptReports::getOperatorCpuSeconds).sum(),
             List.copyOf(runs.values()));
-    progress.setProfile(plan, statistics, doneFraction);
+    progress.setProfile(plan, statistics, estimator.estimateDoneFraction());
     return statistics;
   }
 
@@ -205,7 +210,6 @@ final class QueryProfiler {
     if (reports != null) {
       discardedReports.add(reports);
       runs.remove(fragmentId);
-      doneFraction = 0;
     }
   }
 

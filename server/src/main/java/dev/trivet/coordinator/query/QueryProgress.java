@@ -2,6 +2,7 @@ package dev.trivet.coordinator.query;
 
 import dev.trivet.io.Clock;
 import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.explain.ProgressEstimator;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.QueryStatistics;
 import java.util.HashMap;
@@ -52,8 +53,8 @@ public final class QueryProgress {
   }
 
   /** Returns the part of the plan's work that is done: see {@link ProgressEstimator}. */
-  public double getDoneFraction() {
-    return doneFraction;
+  public Optional<Double> getDoneFraction() {
+    return getStatistics().map(_ -> doneFraction);
   }
 
   /** Returns the time in each phase that has begun. PLANNING includes binding. */

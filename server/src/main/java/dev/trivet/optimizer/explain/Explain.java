@@ -14,6 +14,13 @@ public final class Explain {
     return new TextExplainer(plan, new Measurements(statistics)).explain();
   }
 
+  /** Returns the operators of the fragments that have started, parents first. */
+  public static List<OperatorRow> listOperators(
+      OptimizedPlan plan, @Nullable QueryStatistics statistics) {
+    OperatorProfile profile = OperatorProfile.create(plan, new Measurements(statistics));
+    return profile.listRows(new PipelinePrinter(plan, profile));
+  }
+
   /** Returns one JSON object. */
   public static String toJson(OptimizedPlan plan, @Nullable QueryStatistics statistics) {
     return new JsonExplainer(plan, new Measurements(statistics)).explain();

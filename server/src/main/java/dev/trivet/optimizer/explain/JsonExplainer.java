@@ -4,8 +4,6 @@ import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.plan.FragmentStatistics;
-import dev.trivet.plan.OperatorMetric;
-import dev.trivet.plan.OperatorStatistics;
 import dev.trivet.plan.QueryStatistics;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
 import java.util.Map;
@@ -42,17 +40,7 @@ final class JsonExplainer {
       root.put("replan_count", statistics.replanCount());
       root.put("discarded_cpu_seconds", statistics.discardedCpuSeconds());
       addNodes(root.putArray("nodes"));
-      ArrayNode operators = root.putArray("operators");
-      for (OperatorProfile.Entry entry : profile.entries()) {
-        addMetrics(
-            operators
-                .addObject()
-                .put("fragment_id", entry.run().fragmentId())
-                .put("depth", entry.depth())
-                .put("description", printer.describeOperator(entry.operator()))
-                .put("is_costliest", profile.isCostliest(entry)),
-            entry);
-      }
+      root.putPOJO("operators", profile.listRows(printer));
     }
     ArrayNode segments = root.putArray("segments");
     plan.prediction()
@@ -91,25 +79,6 @@ final class JsonExplainer {
           .put("fragment_seconds", run.elapsedSeconds());
     }
     printer.print(segment).forEach(json.putArray("stages")::add);
-  }
-
-  private static void addMetrics(ObjectNode json, OperatorProfile.Entry entry) {
-    OperatorStatistics statistics = entry.statistics();
-    json.put("estimated_row_count", Math.round(entry.operator().estimatedRowCount()))
-        .put("row_count", statistics.getSum(OperatorMetric.ROW_COUNT))
-        .put("scanned_row_count", statistics.getSum(OperatorMetric.SCANNED_ROW_COUNT))
-        .put("cpu_seconds", statistics.getSum(OperatorMetric.CPU_NANOS) / 1e9)
-        .put("sink_cpu_seconds", statistics.getSum(OperatorMetric.SINK_CPU_NANOS) / 1e9)
-        .put("read_bytes", statistics.getSum(OperatorMetric.READ_BYTES))
-        .put("sent_bytes", statistics.getSum(OperatorMetric.SENT_BYTES))
-        .put("spilled_bytes", statistics.getSum(OperatorMetric.SPILLED_BYTES))
-        .put("peak_memory_bytes", statistics.getMaximum(OperatorMetric.PEAK_MEMORY_BYTES))
-        .put("row_skew", statistics.getSkew(OperatorMetric.ROW_COUNT))
-        .put("cpu_skew", statistics.getSkew(OperatorMetric.CPU_NANOS))
-        .put("busiest_node_id", statistics.getMaximumNodeId(OperatorMetric.CPU_NANOS))
-        .put("bottleneck", Formats.formatName(entry.work().getBottleneck()))
-        .put("busy_seconds", entry.getBusySeconds())
-        .put("finish_seconds", statistics.getMaximum(OperatorMetric.FINISH_NANOS) / 1e9);
   }
 
   private void addNodes(ArrayNode nodes) {

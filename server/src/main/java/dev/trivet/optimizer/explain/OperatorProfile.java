@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The measured operators of a plan, by fragment and parents first, and the costliest of them. */
@@ -20,7 +21,7 @@ record OperatorProfile(List<Entry> entries, @Nullable Entry costliest) {
    * One operator.
    *
    * @param depth 0 for a fragment's output
-   * @param work how long it kept each resource of its busiest worker busy
+   * @param work for each resource, its share of the busy time of the fragment's busiest worker
    */
   record Entry(
       FragmentRun run, int depth, PlanOperator operator, OperatorStatistics statistics, Work work) {
@@ -34,8 +35,7 @@ record OperatorProfile(List<Entry> entries, @Nullable Entry costliest) {
     for (Fragment fragment : plan.plan().fragments()) {
       FragmentRun run = measurements.findRun(fragment.id());
       if (run != null && !run.operators().isEmpty()) {
-        PlanOperator.createTree(plan, fragment, run)
-            .visitTree(0, (operator, depth) -> entries.add(createEntry(run, depth, operator)));
+        addEntries(PlanOperator.createTree(plan, fragment, run), run, entries);
       }
     }
     return new OperatorProfile(
@@ -43,44 +43,63 @@ record OperatorProfile(List<Entry> entries, @Nullable Entry costliest) {
         entries.stream().max(Comparator.comparingDouble(Entry::getBusySeconds)).orElse(null));
   }
 
+  List<OperatorRow> listRows(PipelinePrinter printer) {
+    return entries.stream()
+        .map(
+            entry ->
+                OperatorRow.of(entry, printer.describeOperator(entry.operator), isCostliest(entry)))
+        .toList();
+  }
+
   @SuppressWarnings("ReferenceEquality") // Comparing the records would compare their subplans.
   boolean isCostliest(Entry entry) {
     return entry == costliest;
   }
 
-  private static Entry createEntry(FragmentRun run, int depth, PlanOperator operator) {
-    OperatorStatistics statistics = Objects.requireNonNull(operator.statistics());
-    ToDoubleFunction<FragmentStatistics> diskCost =
-        worker -> worker.diskBusySeconds() / Math.max(1, worker.diskBytes());
-    double diskSeconds =
-        computeBusySeconds(run, statistics, OperatorMetric.READ_BYTES, diskCost)
-            + computeBusySeconds(run, statistics, OperatorMetric.SPILLED_BYTES, diskCost);
-    double sendSeconds =
-        computeBusySeconds(
+  private static void addEntries(PlanOperator root, FragmentRun run, List<Entry> entries) {
+    var disk =
+        divideBusyTime(
             run,
-            statistics,
-            OperatorMetric.SENT_BYTES,
-            worker ->
-                worker.networkBusySeconds()
-                    / Math.max(
-                        1, Math.max(worker.networkSentBytes(), worker.networkReceivedBytes())));
-    double cpuSeconds =
-        computeBusySeconds(
-            run, statistics, OperatorMetric.CPU_NANOS, worker -> 1e-9 / worker.laneCount());
-    Work work = new Work(Math.min(diskSeconds, run.elapsedSeconds()), sendSeconds, 0, cpuSeconds);
-    return new Entry(run, depth, operator, statistics, work);
+            FragmentStatistics::diskBusySeconds,
+            statistics ->
+                statistics.getMaximum(OperatorMetric.READ_BYTES)
+                    + statistics.getMaximum(OperatorMetric.SPILLED_BYTES));
+    // The busiest link can be a receiver's, so the senders' skew does not count.
+    var network =
+        divideBusyTime(
+            run,
+            FragmentStatistics::networkBusySeconds,
+            statistics -> statistics.getSum(OperatorMetric.SENT_BYTES));
+    var cpu =
+        divideBusyTime(
+            run,
+            FragmentStatistics::cpuBusySeconds,
+            statistics -> statistics.getMaximum(OperatorMetric.CPU_NANOS));
+    root.visitTree(
+        0,
+        (operator, depth) -> {
+          OperatorStatistics statistics = Objects.requireNonNull(operator.statistics());
+          Work work =
+              new Work(
+                  disk.applyAsDouble(statistics),
+                  network.applyAsDouble(statistics),
+                  0,
+                  cpu.applyAsDouble(statistics));
+          entries.add(new Entry(run, depth, operator, statistics, work));
+        });
   }
 
-  /** Prices the largest value of {@code metric} at the seconds that a unit took on its worker. */
-  private static double computeBusySeconds(
+  /**
+   * Divides the largest {@code busySeconds} of a worker among the operators, by their {@code
+   * usage}.
+   */
+  private static ToDoubleFunction<OperatorStatistics> divideBusyTime(
       FragmentRun run,
-      OperatorStatistics statistics,
-      OperatorMetric metric,
-      ToDoubleFunction<FragmentStatistics> secondsPerUnit) {
-    FragmentStatistics worker =
-        Objects.requireNonNull(run.workers().get(statistics.getMaximumNodeId(metric)));
-    // Bytes count when they are queued, so those of a running attempt include future work.
-    return Math.min(
-        run.elapsedSeconds(), statistics.getMaximum(metric) * secondsPerUnit.applyAsDouble(worker));
+      ToDoubleFunction<FragmentStatistics> busySeconds,
+      ToLongFunction<OperatorStatistics> usage) {
+    double secondsPerUnit =
+        Measurements.findMaximum(run, busySeconds)
+            / Math.max(1, run.operators().stream().mapToLong(usage).sum());
+    return statistics -> usage.applyAsLong(statistics) * secondsPerUnit;
   }
 }

@@ -1,7 +1,7 @@
-package dev.trivet.coordinator.query;
+package dev.trivet.optimizer.explain;
 
+import dev.trivet.columnar.Batch;
 import dev.trivet.optimizer.OptimizedPlan;
-import dev.trivet.optimizer.explain.PlanOperator;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.OperatorMetric;
@@ -10,6 +10,7 @@ import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
 import dev.trivet.plan.TaskLayout;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -17,40 +18,51 @@ import org.jspecify.annotations.Nullable;
  * Computes a query's progress from counted rows, without any time.
  *
  * <p>The unit of work is a value: one column of a row that a scan reads or an operator emits. A
- * scan's remaining rows are known. A streaming operator's are extrapolated from its input's
- * progress, and any other operator's come from the planner's estimate.
+ * scan's remaining rows are known. Any other operator's come from the planner's estimate, which for
+ * a streaming operator is limited to what the progress of its input allows.
  */
-final class ProgressEstimator {
-  /** Limits how far the first rows of an input are extrapolated. */
-  private static final double MIN_EXTRAPOLATED_FRACTION = 0.02;
+public final class ProgressEstimator {
+  /** The rows of a lane that are counted, and may not have passed its pipeline yet. */
+  private static final int PENDING_LANE_ROW_COUNT = 8 * Batch.DEFAULT_ROW_COUNT;
 
   /** The progress of what has exceeded its expected rows and has not ended. */
   private static final double MAX_UNFINISHED_FRACTION = 0.99;
+
+  /** Bounds of the part of an output that has passed its pipeline. */
+  private record Fraction(double minimum, double maximum) {}
 
   private record RunningAttempt(FragmentProgress counters, TaskLayout layout) {}
 
   private final OptimizedPlan plan;
   private final Map<Long, Long> tableRowCounts;
   private final Map<Integer, FragmentRun> runs;
+  private final int laneCount;
   private @Nullable RunningAttempt runningAttempt;
   private double doneValueCount;
   private double totalValueCount;
   private int nextScanIndex;
 
-  /** Creates an estimator for one call. At most one of {@code runs} is uncommitted. */
-  ProgressEstimator(
-      OptimizedPlan plan, Map<Long, Long> tableRowCounts, Map<Integer, FragmentRun> runs) {
+  /**
+   * Creates an estimator for one call. At most one of {@code runs} is uncommitted, and {@code
+   * laneCount} is the sum over the workers.
+   */
+  public ProgressEstimator(
+      OptimizedPlan plan,
+      Map<Long, Long> tableRowCounts,
+      Map<Integer, FragmentRun> runs,
+      int laneCount) {
+    this.laneCount = laneCount;
     this.plan = plan;
     this.tableRowCounts = tableRowCounts;
     this.runs = runs;
   }
 
   /** Sets the summed counters of the uncommitted run. */
-  void setRunningAttempt(FragmentProgress counters, TaskLayout layout) {
+  public void setRunningAttempt(FragmentProgress counters, TaskLayout layout) {
     runningAttempt = new RunningAttempt(counters, layout);
   }
 
-  double estimateDoneFraction() {
+  public double estimateDoneFraction() {
     FragmentRun lastRun = runs.get(plan.plan().fragments().getLast().id());
     if (lastRun != null && lastRun.isCommitted()) {
       return 1;
@@ -64,44 +76,53 @@ final class ProgressEstimator {
     return Math.min(MAX_UNFINISHED_FRACTION, doneValueCount / Math.max(1, totalValueCount));
   }
 
-  /** Adds the work of a tree, and returns the part of its output that it has emitted. */
-  private double addOperator(
+  /** Adds the work of a tree, and returns the progress of its output. */
+  private Fraction addOperator(
       PlanOperator operator, boolean isCommitted, @Nullable RunningAttempt attempt) {
-    double[] inputFractions =
-        operator.inputs().stream()
-            .mapToDouble(input -> addOperator(input, isCommitted, attempt))
-            .toArray();
+    List<Fraction> inputs =
+        operator.inputs().stream().map(input -> addOperator(input, isCommitted, attempt)).toList();
     boolean isFinished = isCommitted || (attempt != null && hasFinished(operator, attempt));
     if (operator.node() instanceof Scan scan) {
       double tableRowCount = (double) tableRowCounts.getOrDefault(scan.tableId(), 0L);
       double selectedFraction =
           attempt == null ? 1 : attempt.counters.getSelectedFraction(nextScanIndex++);
-      return addRows(
+      return addSourceRows(
           operator.getSum(OperatorMetric.SCANNED_ROW_COUNT),
           tableRowCount * selectedFraction,
           scan.columns().size(),
           isFinished);
     }
     double rowCount = operator.getSum(OperatorMetric.ROW_COUNT);
-    // A small input is complete as soon as its only batch has entered the operator.
-    boolean isExtrapolated =
-        isStreaming(operator)
-            && inputFractions[0] >= MIN_EXTRAPOLATED_FRACTION
-            && inputFractions[0] < MAX_UNFINISHED_FRACTION;
-    return addRows(
-        rowCount,
-        isExtrapolated ? rowCount / inputFractions[0] : operator.estimatedRowCount(),
-        operator.node().outputs().size(),
-        isFinished);
+    int columnCount = operator.node().outputs().size();
+    // A small input is finished as soon as its only batch has entered an exchange.
+    if (!isFinished && isStreaming(operator) && inputs.getFirst().minimum < 1) {
+      Fraction input = inputs.getFirst();
+      double minRowCount = input.maximum == 0 ? rowCount : rowCount / input.maximum;
+      double maxRowCount = input.minimum == 0 ? Double.POSITIVE_INFINITY : rowCount / input.minimum;
+      addRows(
+          rowCount,
+          Math.clamp(operator.estimatedRowCount(), minRowCount, maxRowCount),
+          columnCount);
+      return input;
+    }
+    return addSourceRows(rowCount, operator.estimatedRowCount(), columnCount, isFinished);
   }
 
-  /** Returns the part of the rows that is done. */
-  private double addRows(
+  /** Adds rows that are not extrapolated, and returns their progress. */
+  private Fraction addSourceRows(
       double rowCount, double expectedRowCount, int columnCount, boolean isFinished) {
     double totalRowCount = isFinished ? rowCount : Math.max(expectedRowCount, rowCount);
+    addRows(rowCount, totalRowCount, columnCount);
+    double passedRowCount = Math.max(0, rowCount - (double) laneCount * PENDING_LANE_ROW_COUNT);
+    double divisor = Math.max(1, totalRowCount);
+    return isFinished
+        ? new Fraction(1, 1)
+        : new Fraction(passedRowCount / divisor, rowCount / divisor);
+  }
+
+  private void addRows(double rowCount, double totalRowCount, int columnCount) {
     doneValueCount += rowCount * Math.max(1, columnCount);
     totalValueCount += totalRowCount * Math.max(1, columnCount);
-    return isFinished ? 1 : rowCount / Math.max(1, totalRowCount);
   }
 
   private static boolean hasFinished(PlanOperator operator, RunningAttempt attempt) {
