@@ -56,14 +56,15 @@ function showQueries() {
   updateContent("detail", renderDetail(selectedDetail));
 }
 
-/** An active query is lost with its coordinator. One that had ended keeps its state. */
-function markLost(detail, isUnreachable) {
-  if (!detail?.status || !(isActive(detail.status) || detail.status.state === "lost")) return detail;
+/** A silent coordinator may still run a statement, and a commit may outlive one that has failed. */
+function markUnknown(detail, isUnreachable) {
+  if (!detail?.status || !(isActive(detail.status) || detail.status.state === "unknown")) return detail;
   const { coordinatorId } = detail.status;
-  const error = isUnreachable
-    ? `${coordinatorId} is down or unreachable. A query fails when its coordinator does.`
-    : `The query has ended, and ${coordinatorId} has no record of it, as after a restart.`;
-  return { ...detail, status: { ...detail.status, state: "lost", error } };
+  const cause = isUnreachable
+    ? `${coordinatorId} is down or unreachable, and the statement may still be running.`
+    : `The statement has ended, and ${coordinatorId} has no record of it, as after a restart.`;
+  const error = `${cause} If it writes, it may be committed: see system.loads before you repeat it.`;
+  return { ...detail, status: { ...detail.status, state: "unknown", error } };
 }
 
 async function refreshDetail() {
@@ -73,7 +74,7 @@ async function refreshDetail() {
     const status = getHttpStatus(error);
     if (status === 403) return { isHidden: true };
     if (status !== 404 && status !== 502) throw error;
-    return markLost(selectedDetail, status === 502);
+    return markUnknown(selectedDetail, status === 502);
   });
   if (key !== getSelectedKey()) return;
   selectedDetail = detail && { ...detail, cancelError: selectedDetail?.cancelError };

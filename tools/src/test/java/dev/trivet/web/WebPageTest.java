@@ -173,28 +173,30 @@ class WebPageTest {
   }
 
   @Test
-  void showsQueryAsLostWithItsCoordinator() throws SQLException {
+  void showsOutcomeAsUnknownAfterItsCoordinatorFails() throws SQLException {
     CompletableFuture<?> orphaned = startEndlessQuery(2, "orphaned", "08006");
     selectQuery("orphaned");
     cluster.getNode("coordinator-2").kill();
     try {
       Futures.await(orphaned, REPLY_TIMEOUT);
-      browser.waitForText(PANEL, "(?s), lost, .*coordinator-2 is down");
+      browser.waitForText(PANEL, "(?s), unknown, .*coordinator-2 is down");
       browser.waitForText(HEADER, "workers up.*, 0 active queries");
       assertThat(browser.getText(CANCEL_BUTTON)).isEmpty();
     } finally {
       cluster.startNode("coordinator-2");
     }
-    browser.waitForText(PANEL, "(?s), lost, .*coordinator-2 has no record");
+    browser.waitForText(PANEL, "(?s), unknown, .*coordinator-2 has no record");
   }
 
   @Test
   void keepsTheQueriesOfASilentCoordinatorAndNamesIt() throws SQLException {
     var _ = startEndlessQuery(2, "unconfirmed", "08006");
+    selectQuery("unconfirmed");
     cluster.getNode("coordinator-2").freeze();
     try {
       browser.waitForText(HEADER, "no reply from coordinator-2");
       assertThat(browser.getText(getRowPath("unconfirmed"))).contains("unknown");
+      browser.waitForText(PANEL, "(?s), unknown, .*may still be running.*may be committed");
     } finally {
       cluster.getNode("coordinator-2").resume();
     }
