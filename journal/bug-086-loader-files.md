@@ -29,6 +29,9 @@ must load. That was wrong: the loader can refuse both meanings, if the ambiguous
 
 A comma as the delimiter is no evidence: tools write such files in any locale. A dictionary of usual column names was rejected as another guess.
 
+Of 114 variants of two samples under `--create`, 7 are newly refused: two with only a header, and five in which the only
+column with an unambiguous point became text, where `1.5` may be a version. The others give the same result as before.
+
 **The total row stays a limit.** There are two possible signs: the label, which is free text in any language, and the sum.
 The sum is evidence only where a coincidence is rare. With three uniform values from 1 to 9, the last is the sum of the others
 in 36 of 729 files, or 4.9%, and it always is in the sequences 1, 2, 3 and 100, 200, 300. A total of rounded or filtered

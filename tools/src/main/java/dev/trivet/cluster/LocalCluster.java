@@ -9,6 +9,7 @@ import dev.trivet.io.NetworkFault;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
+import dev.trivet.loader.SqlUrl;
 import dev.trivet.node.DiskMessages;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig.Throttles;
@@ -117,8 +118,9 @@ public final class LocalCluster implements AutoCloseable {
     return formatUrl(ClusterLayout.ADMIN_USER + ":" + password);
   }
 
+  /** Returns the URL that commands print for a user's clients. */
   public String getUrlWithoutPassword() {
-    return formatUrl(ClusterLayout.ADMIN_USER);
+    return SqlUrl.addTimeouts(formatUrl(ClusterLayout.ADMIN_USER));
   }
 
   /** Returns the address of each coordinator's web page. */

@@ -87,6 +87,7 @@ final class LibpqSettings {
         }
       }
     }
+    translateKeepalives(properties);
     for (String name : properties.keySet()) {
       if (PGProperty.forName(name) == null && !name.equals(LOGIN_TIMEOUT)) {
         throw createUnsupported(name);
@@ -95,6 +96,14 @@ final class LibpqSettings {
     String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
     applyTlsDefaults(properties, Path.of(home, ".postgresql"));
     return Map.copyOf(properties);
+  }
+
+  /** pgjdbc uses the kernel's intervals. {@link CoordinatorWatchdog} ends a load's wait sooner. */
+  private static void translateKeepalives(Map<String, String> properties) {
+    List.of("keepalives_idle", "keepalives_interval", "keepalives_count")
+        .forEach(properties::remove);
+    boolean isEnabled = !"0".equals(properties.remove("keepalives"));
+    properties.putIfAbsent(PGProperty.TCP_KEEP_ALIVE.getName(), String.valueOf(isEnabled));
   }
 
   private static void checkValue(String parameter, @Nullable String value) {

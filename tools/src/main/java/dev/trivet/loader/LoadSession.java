@@ -37,13 +37,20 @@ final class LoadSession implements AutoCloseable {
 
   private final LoadRequest request;
   private final Connection connection;
+  private final CoordinatorWatchdog watchdog;
   private final String tableName;
 
   LoadSession(LoadRequest request) throws SQLException {
+    this(request, CoordinatorWatchdog.DEFAULT_TIMEOUT);
+  }
+
+  LoadSession(LoadRequest request, Duration coordinatorTimeout) throws SQLException {
     this.request = request;
     tableName = Identifiers.parseName(request.table().replaceFirst(SCHEMA_PREFIX, ""));
-    connection = SqlUrl.parse(request.url()).connect();
+    SqlUrl url = SqlUrl.parse(request.url());
+    connection = url.connect();
     try {
+      watchdog = new CoordinatorWatchdog(connection, url, coordinatorTimeout);
       // The session is idle while the files are read, for their types and for their rows.
       executeSql("SET idle_in_transaction_session_timeout = 0");
       connection.setAutoCommit(false);
@@ -127,14 +134,13 @@ final class LoadSession implements AutoCloseable {
   /** Returns false if the rows were skipped, because another load has committed the label. */
   boolean commitLoad() throws SQLException {
     try {
-      connection.commit();
-      SQLWarning notices = connection.getWarnings();
-      return notices == null
-          || StreamSupport.stream(notices.spliterator(), false)
-              .noneMatch(
-                  notice -> String.valueOf(notice.getMessage()).contains("is already committed"));
+      return watchdog.watchCall(
+          () -> {
+            connection.commit();
+            return !hasSkippedLoadNotice();
+          });
     } catch (SQLException error) {
-      if (!String.valueOf(error.getSQLState()).startsWith("08")) {
+      if (!SqlUrl.isConnectionFailure(error)) {
         throw error;
       }
       throw new TrivetException(
@@ -150,6 +156,14 @@ final class LoadSession implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     connection.close();
+  }
+
+  private boolean hasSkippedLoadNotice() throws SQLException {
+    SQLWarning notices = connection.getWarnings();
+    return notices != null
+        && StreamSupport.stream(notices.spliterator(), false)
+            .anyMatch(
+                notice -> String.valueOf(notice.getMessage()).contains("is already committed"));
   }
 
   /** A stored label can have U+FFFD for each non-ASCII byte, from a loader without a locale. */
@@ -173,7 +187,7 @@ final class LoadSession implements AutoCloseable {
   private Optional<String> selectString(String sql, String parameter) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       statement.setString(1, parameter);
-      try (ResultSet rows = statement.executeQuery()) {
+      try (ResultSet rows = watchdog.watchCall(statement::executeQuery)) {
         return rows.next() ? Optional.of(rows.getString(1)) : Optional.empty();
       }
     }
@@ -182,7 +196,7 @@ final class LoadSession implements AutoCloseable {
   private void callProcedure(String name, Record argument) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement("CALL trivet." + name + "(?)")) {
       statement.setString(1, Base64.getEncoder().encodeToString(Serialization.toBytes(argument)));
-      statement.execute();
+      boolean _ = watchdog.watchCall(statement::execute);
     }
   }
 
@@ -192,7 +206,7 @@ final class LoadSession implements AutoCloseable {
 
   private void executeSql(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      boolean _ = watchdog.watchCall(() -> statement.execute(sql));
     }
   }
 

@@ -67,6 +67,15 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
         LibpqSettings.translate(parameters, System.getenv()));
   }
 
+  /**
+   * Returns {@code url} with libpq's timeouts for a login and for a machine that stops replying.
+   */
+  public static String addTimeouts(String url) {
+    return url
+        + (url.contains("?") ? "&" : "?")
+        + "connect_timeout=10&keepalives_idle=10&keepalives_interval=5";
+  }
+
   /** Connects to the first host that answers. */
   public Connection connect() throws SQLException {
     if (LibpqSettings.requiresTls(properties) || !LibpqSettings.hasRootCertificate(properties)) {
@@ -76,7 +85,7 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
     try {
       return openConnection(Map.of("sslmode", "verify-ca"));
     } catch (SQLException tlsError) {
-      if (!String.valueOf(tlsError.getSQLState()).startsWith("08")) {
+      if (!isConnectionFailure(tlsError)) {
         throw tlsError;
       }
       try {
@@ -163,6 +172,10 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
 
   private static String decodePercent(String text) {
     return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+  }
+
+  static boolean isConnectionFailure(SQLException error) {
+    return String.valueOf(error.getSQLState()).startsWith("08");
   }
 
   /** Returns a JDBC error with its SQLSTATE and the server's own message. */
