@@ -47,11 +47,13 @@ class StoredClusterTest extends ClusterFixture {
       Jdbc.execute(connection, "SET trivet.load_label = 'second-load'");
       SqlClient.assertFailure(
           () -> Jdbc.execute(connection, "INSERT INTO typed (id) VALUES (1)"), "42710");
-      SqlClient.assertFailure(
-          () ->
-              Jdbc.execute(
-                  connection, "INSERT INTO typed SELECT * FROM typed_source WHERE id > 12"),
-          "42710");
+      String retry = "INSERT INTO typed SELECT * FROM typed_source WHERE id > 12";
+      boolean hasLabelChecksums = name.compareTo("format-5") >= 0;
+      if (hasLabelChecksums) {
+        Jdbc.execute(connection, retry);
+      } else {
+        SqlClient.assertFailure(() -> Jdbc.execute(connection, retry), "42710");
+      }
       Jdbc.execute(connection, "RESET trivet.load_label");
       // Co-located joins match only if the keys still hash to the same buckets.
       Jdbc.execute(connection, "CREATE TABLE new_ids AS SELECT id FROM typed_source");
