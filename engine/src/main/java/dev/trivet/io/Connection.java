@@ -182,7 +182,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     Credential credential = scope.isEmpty() ? secret : secret.deriveToken(scope);
     verifyProof(hello, credential);
     String nodeId = hello.name().substring(0, separatorIndex);
-    if (scope.isEmpty() && network.refusesDialer(nodeId, hello.id())) {
+    if (scope.isEmpty() && network.refusesPeer(nodeId, hello.id())) {
       // The dialer closes the connection, or else the timeout of the handshake does.
       writeIdentity(Frame.Type.WELCOME, getRefusalName(network.getConfig().nodeId()), credential);
       return;
@@ -207,6 +207,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     check(
         welcome.name().equals(dialedPeer.getNodeId()),
         "its address belongs to node " + welcome.name());
+    if (network.refusesPeer(dialedPeer.getNodeId(), welcome.id())) {
+      closeWithReason("another process has replaced the one at its address");
+      return;
+    }
     check(dialedPeer.bindSession(welcome.context(), welcome.id()), "its session has changed");
     finishHandshake(dialedPeer);
   }
@@ -216,7 +220,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void finishHandshake(Peer authenticatedPeer) {
-    network.getRefusingIds().remove(authenticatedPeer.getNodeId());
+    network.reportConnection(authenticatedPeer);
     expectedHandshake = null;
     handshakeTimeout.cancel(false);
     codec.allowLargeFrames();

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A transport's sockets and sessions: listens, dials on demand, and charges frames to the link. */
@@ -46,7 +47,8 @@ final class Network implements AutoCloseable {
   private final DuplicateNodeGuard duplicates = new DuplicateNodeGuard();
   private final Set<String> refusingIds = ConcurrentHashMap.newKeySet();
   private final AtomicLong refusalCount = new AtomicLong();
-  private volatile BiPredicate<String, Long> dialerCheck = (_, _) -> true;
+  private volatile BiPredicate<String, Long> peerCheck = (_, _) -> true;
+  private volatile ObjLongConsumer<String> connectListener = (_, _) -> {};
   private final FaultyWire wire;
   private final WakeupModerator moderator;
   private final DeliveryProber prober;
@@ -154,22 +156,35 @@ final class Network implements AutoCloseable {
     return created;
   }
 
-  void setDialerCheck(BiPredicate<String, Long> check) {
-    dialerCheck = check;
+  void setPeerCheck(BiPredicate<String, Long> check) {
+    peerCheck = check;
   }
 
-  boolean refusesDialer(String nodeId, long incarnation) {
-    return !dialerCheck.test(nodeId, incarnation);
+  void setConnectListener(ObjLongConsumer<String> listener) {
+    connectListener = listener;
   }
 
-  /** Returns the nodes whose check of dialers has refused this process in their last handshake. */
+  void reportConnection(Peer peer) {
+    refusingIds.remove(peer.getNodeId());
+    connectListener.accept(peer.getNodeId(), peer.getIncarnation());
+  }
+
+  boolean refusesPeer(String nodeId, long incarnation) {
+    return !peerCheck.test(nodeId, incarnation);
+  }
+
+  /** Returns the nodes whose check of peers has refused this process in their last handshake. */
   Set<String> getRefusingIds() {
     return refusingIds;
   }
 
   void recordRefusal(String nodeId) {
-    refusalCount.incrementAndGet();
+    countRefusal();
     refusingIds.add(nodeId);
+  }
+
+  void countRefusal() {
+    refusalCount.incrementAndGet();
   }
 
   long getRefusalCount() {

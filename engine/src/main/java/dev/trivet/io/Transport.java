@@ -11,12 +11,14 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,25 +99,40 @@ public final class Transport implements AutoCloseable {
   }
 
   /**
-   * Sets which node ids and incarnations may connect. {@code check} runs on an event loop. If it
-   * throws, the connection is closed without a refusal.
+   * Sets with which node ids and incarnations a handshake succeeds, whichever side dials. {@code
+   * check} runs on an event loop.
    */
-  public void setDialerCheck(BiPredicate<String, Long> check) {
-    network.setDialerCheck(check);
+  public void setPeerCheck(BiPredicate<String, Long> check) {
+    network.setPeerCheck(check);
   }
 
-  /**
-   * Returns whether the {@linkplain #setDialerCheck check} of another node refuses this process.
-   */
+  /** Sets a non-blocking listener for the node id and incarnation of each successful handshake. */
+  public void setConnectListener(ObjLongConsumer<String> listener) {
+    network.setConnectListener(listener);
+  }
+
+  /** Returns whether the {@linkplain #setPeerCheck check} of another node refuses this process. */
   public boolean isRefused() {
     // A refusal can arrive after the same node has connected by its own dial.
     network.getRefusingIds().removeIf(nodeId -> getPeerIncarnation(nodeId) != 0);
     return !network.getRefusingIds().isEmpty();
   }
 
-  /** Returns the number of handshakes in which another node has refused this process. */
+  /** Counts a refusal that another node has reported outside a handshake. */
+  public void countRefusal() {
+    network.countRefusal();
+  }
+
+  /** Returns how often another node has refused this process. */
   public long getRefusalCount() {
     return network.getRefusalCount();
+  }
+
+  /** Returns the connected nodes, without clients. */
+  public List<String> listConnectedNodeIds() {
+    return network.getAddresses().keySet().stream()
+        .filter(id -> getPeerIncarnation(id) != 0)
+        .toList();
   }
 
   /** Returns the incarnation of a connected node, or 0. */
@@ -191,6 +208,26 @@ public final class Transport implements AutoCloseable {
   public <R> CompletableFuture<Reply<R>> call(
       String nodeId, Request<R> request, byte[] payload, IoAccount account) {
     return client.call(nodeId, client.encodeRequest(request), payload, account, Reply::new);
+  }
+
+  /**
+   * Calls the process that listens at a node's address, and waits. It uses a connection of its own,
+   * because the session with that node id may be with another process, which has dialed this one.
+   */
+  public <R> R callAtAddress(String nodeId, Request<R> request, Duration timeout) {
+    try (Transport dialer =
+        new Transport(
+            new TransportConfig(
+                getNodeId() + "/" + UUID.randomUUID(),
+                getIncarnation(),
+                null,
+                config.credential(),
+                1,
+                config.tls(),
+                config.tlsRequired()))) {
+      dialer.setAddress(nodeId, requireNonNull(network.getAddresses().get(nodeId)));
+      return Futures.await(dialer.call(nodeId, request), timeout);
+    }
   }
 
   /** Calls each node with a request that is serialized once. The map has the order of nodeIds. */

@@ -1,15 +1,15 @@
 package dev.trivet.node;
 
-import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.DirectoryIdentity;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Request;
 import dev.trivet.io.Transport;
+import dev.trivet.node.CoordinatorProcesses.ProcessId;
+import dev.trivet.node.CoordinatorProcesses.Processes;
 import dev.trivet.storage.RecordFiles;
-import java.util.Comparator;
+import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,154 +19,180 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Refuses connections from coordinator processes that have been replaced. One that only hung would
- * otherwise vote without the entries that its successor has acknowledged under the same node id.
+ * Refuses a coordinator process once another one has used its node id, whichever side dials. One
+ * that only hung would otherwise vote without the entries that its successor has acknowledged.
  *
- * <p>A process is replaced if a newer one is connected, and it has itself not been connected for
- * the failure timeout or since this node's start. So an accidental duplicate does not replace a
- * running original. Only processes that were seen are refused, so a clock that is set back does not
- * lock out a restarted one.
+ * <p>The configured address decides between the processes. If a newer one answers there, the older
+ * ones are replaced. That is final, and spreads to all nodes, so an outdated name server cannot
+ * reverse it. If a displaced one answers, the other was an accidental duplicate. The original is
+ * then admitted again, after it has been told that it may lack votes and entries.
  */
 final class CoordinatorFence implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorFence.class);
   private static final String FILE_NAME = "coordinator-processes";
-  private static final int MAX_PROCESS_COUNT = 256;
-
-  /** A duplicate whose handshake has already begun can answer in place of the dialed process. */
-  private static final int MAX_MISSED_DIAL_COUNT = 3;
-
   private static final int WRITE_RETRY_TICK_COUNT = 60;
 
-  record ProcessId(String nodeId, long incarnation) {}
-
-  record Processes(Set<ProcessId> current, Set<ProcessId> replaced) {}
-
-  /** To a coordinator, so that a node on an empty or old disk refuses the same processes. */
+  /** To a coordinator after each handshake, so that a node learns what it has missed. */
   record GetProcesses() implements Request<Processes> {}
+
+  /** From a node whose list has grown, over each of its connections that has a coordinator. */
+  record AddReplaced(Set<ProcessId> processes) implements Request<Void> {}
+
+  /** To a configured address. Notifies the receiver if it is among {@code displaced}. */
+  record IdentifyProcess(Set<ProcessId> displaced) implements Request<ProcessId> {}
 
   private final Map<Disk, DirectoryIdentity> identities = new HashMap<>();
   private final Transport transport;
-  private final List<String> coordinatorIds;
-  private final long timeoutTicks;
-  private final long timeoutMillis;
+  private final boolean isCoordinator;
+  private final List<String> otherCoordinatorIds;
+  private final Duration timeout;
   private final PeriodicTask checks;
-
-  /** For each process that is not replaced, the tick from which it can be. */
-  private final Map<ProcessId, Long> expiryTicks = new HashMap<>();
-
-  private final Set<ProcessId> replaced = new HashSet<>();
-
-  /**
-   * For each refused process, the dials of its node's address that another process has answered.
-   */
-  private final Map<ProcessId, Integer> missedDialCounts = new ConcurrentHashMap<>();
-
-  private final Map<String, Long> askedIncarnations = new ConcurrentHashMap<>();
-  private final Set<String> dialedIds = ConcurrentHashMap.newKeySet();
-  private long tick;
+  private final PeriodicTask addressChecks;
+  private final CoordinatorProcesses processes = new CoordinatorProcesses();
+  private final Set<String> fetchedIds = ConcurrentHashMap.newKeySet();
+  private final Set<String> contestedIds = ConcurrentHashMap.newKeySet();
 
   // Used only by the thread of checks.
   private Processes saved;
+  private Set<ProcessId> announced = Set.of();
   private int writeDelayTickCount;
 
   CoordinatorFence(NodeConfig config, List<Disk> disks, Transport transport) {
     disks.forEach(disk -> identities.put(disk, new DirectoryIdentity(disk)));
     this.transport = transport;
-    coordinatorIds = config.getCoordinatorIds();
-    NodeConfig.Timing timing = config.timing();
-    timeoutMillis = timing.failureTimeout().toMillis();
-    timeoutTicks = timing.failureTimeout().dividedBy(timing.heartbeatInterval());
+    isCoordinator = config.getCoordinatorIds().contains(config.getNodeId());
+    otherCoordinatorIds =
+        config.getCoordinatorIds().stream().filter(id -> !id.equals(config.getNodeId())).toList();
+    timeout = config.timing().failureTimeout();
     disks.stream()
         .flatMap(disk -> RecordFiles.readRecord(disk, FILE_NAME, Processes.class).stream())
-        .forEach(
-            stored -> {
-              stored.current.forEach(process -> expiryTicks.put(process, 0L));
-              replaced.addAll(stored.replaced);
-            });
-    saved = getProcesses();
-    checks = new PeriodicTask("coordinator-fence", timing.heartbeatInterval(), this::saveProcesses);
-    installCheck();
+        .forEach(processes::addStored);
+    saved = processes.getProcesses();
+    contestedIds.addAll(otherCoordinatorIds);
+    Duration interval = config.timing().heartbeatInterval();
+    checks = new PeriodicTask("coordinator-fence", interval, this::synchronizeProcesses);
+    addressChecks = new PeriodicTask("address-check", interval, this::checkAddresses);
+    transport.setPeerCheck(this::admitsProcess);
+    transport.setConnectListener(this::acceptConnection);
+    transport.register(GetProcesses.class, _ -> processes.getProcesses());
+    transport.registerAction(AddReplaced.class, request -> addReplaced(request.processes));
+    transport.registerOnEventLoop(IdentifyProcess.class, this::identifyProcess);
+    // The transport already listens.
+    disconnectRefused();
+    transport
+        .listConnectedNodeIds()
+        .forEach(nodeId -> acceptConnection(nodeId, transport.getPeerIncarnation(nodeId)));
     checks.start();
+    addressChecks.start();
   }
 
   @Override
   public void close() {
+    addressChecks.close();
     checks.close();
   }
 
-  /** The transport already listens. */
-  private synchronized void installCheck() {
-    transport.setDialerCheck(this::admitsProcess);
-    transport.register(GetProcesses.class, _ -> getProcesses());
-    disconnectProcesses(replaced);
+  private boolean admitsProcess(String nodeId, long incarnation) {
+    boolean isRefused =
+        otherCoordinatorIds.contains(nodeId)
+            && processes.isRefused(new ProcessId(nodeId, incarnation));
+    if (isRefused) {
+      contestedIds.add(nodeId);
+    }
+    return !isRefused;
   }
 
-  /** Asks each process of a coordinator once. */
-  private void fetchProcesses() {
-    for (String nodeId : coordinatorIds) {
-      if (!nodeId.equals(transport.getNodeId())
-          && askedIncarnations.getOrDefault(nodeId, -1L) != transport.getPeerIncarnation(nodeId)) {
-        var _ =
-            transport
-                .call(nodeId, new GetProcesses())
-                .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)
-                .thenAccept(reply -> addReplaced(nodeId, reply));
+  private void acceptConnection(String nodeId, long incarnation) {
+    if (otherCoordinatorIds.contains(nodeId) && incarnation != 0) {
+      fetchedIds.remove(nodeId);
+      if (processes.addCurrent(new ProcessId(nodeId, incarnation))) {
+        contestedIds.add(nodeId);
+        addressChecks.trigger();
       }
     }
   }
 
-  private synchronized void addReplaced(String sourceId, Processes reply) {
-    askedIncarnations.put(sourceId, transport.getPeerIncarnation(sourceId));
-    replaced.addAll(reply.replaced);
-    disconnectProcesses(reply.replaced);
+  private ProcessId identifyProcess(IdentifyProcess request) {
+    ProcessId self = new ProcessId(transport.getNodeId(), transport.getIncarnation());
+    if (request.displaced.contains(self)) {
+      transport.countRefusal();
+    }
+    return self;
   }
 
-  private void disconnectProcesses(Set<ProcessId> processes) {
-    processes.stream()
-        .filter(process -> transport.getPeerIncarnation(process.nodeId) == process.incarnation)
-        .forEach(process -> transport.disconnect(process.nodeId, "it has been replaced"));
+  private void checkAddresses() {
+    for (String nodeId : List.copyOf(contestedIds)) {
+      contestedIds.remove(nodeId);
+      Set<ProcessId> displaced = processes.listDisplaced(nodeId);
+      if (!displaced.isEmpty()) {
+        checkAddress(nodeId, displaced);
+      }
+    }
   }
 
-  private synchronized boolean admitsProcess(String nodeId, long incarnation) {
-    updateProcesses();
-    ProcessId process = new ProcessId(nodeId, incarnation);
-    if (replaced.contains(process)
-        && missedDialCounts.getOrDefault(process, 0) < MAX_MISSED_DIAL_COUNT
-        && dialedIds.add(nodeId)) {
-      LOG.error(
-          "two processes run with node_id {}; stop the one that is not at its configured address",
-          nodeId);
-      // The connected one may be an accidental duplicate that dialed first after this node's start.
-      transport.disconnect(nodeId, "another process has its node_id");
+  private void checkAddress(String nodeId, Set<ProcessId> displaced) {
+    try {
+      ProcessId found = transport.callAtAddress(nodeId, new IdentifyProcess(displaced), timeout);
+      if (displaced.contains(found)) {
+        LOG.error(
+            "two processes run with node_id {}; stop the one that is not at its configured address",
+            nodeId);
+      }
+      processes.confirmAddress(found, displaced.contains(found));
+      disconnectRefused();
+      checks.trigger();
+    } catch (TrivetException e) {
+      LOG.debug("no process answers at the address of {}: {}", nodeId, e.getMessage());
+      contestedIds.add(nodeId);
+    }
+  }
+
+  private void addReplaced(Set<ProcessId> replaced) {
+    processes.addReplaced(replaced);
+    disconnectRefused();
+  }
+
+  private void disconnectRefused() {
+    otherCoordinatorIds.stream()
+        .filter(id -> processes.isRefused(new ProcessId(id, transport.getPeerIncarnation(id))))
+        .forEach(id -> transport.disconnect(id, "another process has its node_id"));
+  }
+
+  private void synchronizeProcesses() {
+    // A handshake can pass the check just before its process is refused.
+    disconnectRefused();
+    otherCoordinatorIds.stream()
+        .filter(id -> !fetchedIds.contains(id))
+        .forEach(this::fetchReplaced);
+    Processes latest = processes.getProcesses();
+    if (!announced.containsAll(latest.replaced())) {
+      announced = latest.replaced();
       var _ =
-          transport
-              .call(nodeId, new NodeMessages.Ping())
-              .whenComplete((_, _) -> finishDial(process));
+          transport.callAll(
+              isCoordinator ? transport.listConnectedNodeIds() : otherCoordinatorIds,
+              new AddReplaced(announced));
     }
-    if (!replaced.contains(process) && dialedIds.contains(nodeId)) {
-      // This dialer would take the session before the process at that address has answered.
-      throw new TrivetException(
-          SqlState.CONNECTION_FAILURE, "the configured address of " + nodeId + " is being dialed");
-    }
-    return !replaced.contains(process);
+    saveProcesses(latest);
   }
 
-  private void finishDial(ProcessId refused) {
-    long incarnation = transport.getPeerIncarnation(refused.nodeId);
-    if (incarnation != 0 && incarnation != refused.incarnation) {
-      missedDialCounts.merge(refused, 1, Integer::sum);
-    }
-    dialedIds.remove(refused.nodeId);
+  private void fetchReplaced(String nodeId) {
+    var _ =
+        transport
+            .call(nodeId, new GetProcesses())
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .thenAccept(
+                reply -> {
+                  fetchedIds.add(nodeId);
+                  addReplaced(reply.replaced());
+                });
   }
 
-  private void saveProcesses() {
-    fetchProcesses();
-    Processes processes = advanceTick();
+  private void saveProcesses(Processes latest) {
     if (writeDelayTickCount > 0) {
       writeDelayTickCount--;
-    } else if (processes.equals(saved)
-        || RecordFiles.tryWriteCopies(listOriginalDisks(), FILE_NAME, processes)) {
-      saved = processes;
+    } else if (latest.equals(saved)
+        || RecordFiles.tryWriteCopies(listOriginalDisks(), FILE_NAME, latest)) {
+      saved = latest;
     } else {
       writeDelayTickCount = WRITE_RETRY_TICK_COUNT;
     }
@@ -178,45 +204,5 @@ final class CoordinatorFence implements AutoCloseable {
         .filter(identity -> !identity.getValue().hasChanged())
         .map(Map.Entry::getKey)
         .toList();
-  }
-
-  private synchronized Processes advanceTick() {
-    tick++;
-    updateProcesses();
-    return getProcesses();
-  }
-
-  private synchronized Processes getProcesses() {
-    return new Processes(Set.copyOf(expiryTicks.keySet()), Set.copyOf(replaced));
-  }
-
-  private void updateProcesses() {
-    for (String nodeId : coordinatorIds) {
-      long incarnation = transport.getPeerIncarnation(nodeId);
-      if (incarnation != 0) {
-        recordConnected(new ProcessId(nodeId, incarnation));
-      }
-    }
-    replaced.stream()
-        .sorted(Comparator.comparingLong(ProcessId::incarnation).reversed())
-        .skip(MAX_PROCESS_COUNT)
-        .toList()
-        .forEach(replaced::remove);
-  }
-
-  private void recordConnected(ProcessId connected) {
-    // A replaced process is connected only if this node has found it at the configured address.
-    replaced.remove(connected);
-    missedDialCounts.remove(connected);
-    expiryTicks.put(connected, tick + timeoutTicks);
-    expiryTicks.forEach(
-        (process, expiryTick) -> {
-          if (process.nodeId.equals(connected.nodeId)
-              && process.incarnation < connected.incarnation
-              && expiryTick <= tick) {
-            replaced.add(process);
-          }
-        });
-    expiryTicks.keySet().removeAll(replaced);
   }
 }

@@ -50,9 +50,11 @@ public final class NodeMessages {
   /**
    * The time on one coordinator's failure detector.
    *
+   * @param nanoTime the coordinator's clock; the echo extends its lease from that time on
    * @param absenceId names the last period in which its loads may have omitted the worker, or is 0
    */
-  public record HeartbeatReply(long coordinatorIncarnation, long tick, long absenceId) {}
+  public record HeartbeatReply(
+      long coordinatorIncarnation, long tick, long nanoTime, long absenceId) {}
 
   /** Any node answers it on its event loop, however busy its lanes are. */
   public record Ping() implements Request<Boolean> {}

@@ -13,6 +13,7 @@ import dev.trivet.coordinator.maintenance.LeaderLinkMonitor;
 import dev.trivet.coordinator.maintenance.LegacyDirectoryVerifier;
 import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.maintenance.RollbackGuard;
+import dev.trivet.coordinator.membership.CoordinatorLease;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.MembershipService;
@@ -68,12 +69,22 @@ public final class Coordinator implements AutoCloseable {
                 config.getCoordinatorIds(),
                 config.timing().failureTimeout()));
     rollbackGuard = node.addService(new RollbackGuard(node, catalog, membership));
+    CoordinatorLease lease =
+        node.addService(
+            new CoordinatorLease(
+                transport,
+                membership,
+                config.getCoordinatorIds(),
+                config.timing(),
+                () -> catalog.getLocalState().placement(),
+                System::nanoTime));
+    catalog.setLeaseChecks(lease::createSnapshotCheck);
     node.addService(new LeaderIsolationMonitor(node, catalog, membership));
     node.addService(new LeaderLinkMonitor(node, catalog, membership));
     DiskRecordService.registerHandlers(transport, catalog);
     node.addService(new LegacyDirectoryVerifier(node, catalog, membership));
     FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);
-    transactions = new Transactions(catalog, membership, diagnoser, transport, node.getClock());
+    transactions = new Transactions(catalog, membership, diagnoser, node);
     node.addService(
         new Maintenance(
             node,

@@ -7,7 +7,8 @@ import dev.trivet.benchmark.Jdbc;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.raft.RestartGuard;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFault;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -132,14 +133,50 @@ class CoordinatorRollbackTest extends LoadFixture {
   }
 
   @Test
-  void lostDefinitionIsNoticedAlthoughNoWorkerRan() throws Exception {
-    loseDefinitionWithout(List.of("worker-0", "worker-1"), "DROP TABLE t");
-    cluster.getWorkerIds().forEach(this::restartNode);
+  void definitionSurvivesTheRollbackOfAQuorumAlthoughNoWorkerRan() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
+    List<String> oldIds = List.of(COORDINATOR, "coordinator-1");
+    for (String nodeId : oldIds) {
+      cluster.killNode(nodeId);
+      saveDisks(nodeId);
+      restartNode(nodeId);
+    }
+    cluster.getWorkerIds().forEach(cluster::killNode);
 
-    ExpectedFailure.assertBugShows(
-        301,
-        "Expecting code to raise",
-        () -> assertThatThrownBy(() -> executeSql("TABLE t")).isInstanceOf(SQLException.class));
+    executeSql("DROP TABLE t");
+
+    cluster.getCoordinatorIds().reversed().forEach(cluster::killNode);
+    for (String nodeId : oldIds) {
+      restoreDisks(nodeId);
+    }
+    cluster.getNodeIds().forEach(cluster::startNode);
+    cluster.waitUntilReady();
+    assertThatThrownBy(() -> executeSql("TABLE t")).hasMessageContaining("does not exist");
+  }
+
+  /** The third coordinator answers, and so grants the lease, but it stores no entry. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void definitionOnOnlyAQuorumIsNotAcknowledged(int runningWorkerCount) {
+    startClusterWithTable(
+        InProcessOptions.ofWorkers(2)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES));
+    List<String> followerIds = getFollowerIds();
+    String nodeId = followerIds.getFirst();
+    Disk disk = cluster.getNode(followerIds.getLast()).getDisks().getFirst();
+    cluster.getWorkerIds().stream().skip(runningWorkerCount).forEach(cluster::killNode);
+    disk.setFault(DiskFault.STALLED);
+    try {
+      assertFails(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+          followerIds.getLast() + "] have confirmed",
+          () -> createTable(nodeId, "unconfirmed"));
+    } finally {
+      disk.setFault(DiskFault.NONE);
+    }
+    cluster.waitUntilReady();
+    assertThat(createTable(nodeId, "confirmed")).isGreaterThan(tableId);
   }
 
   private void loseDefinitionWithout(List<String> downIds, String sql) throws Exception {

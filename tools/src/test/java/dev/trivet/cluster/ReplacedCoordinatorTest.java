@@ -1,7 +1,10 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.trivet.benchmark.Jdbc;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.raft.RaftCatalog;
@@ -10,25 +13,27 @@ import dev.trivet.io.Credential;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
 import dev.trivet.io.TransportConfig;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.storage.RecordFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacedCoordinatorTest extends LoadFixture {
   private static final List<String> OLD_IDS = List.of(COORDINATOR, "coordinator-1");
 
   record ProcessId(String nodeId, long incarnation) {}
 
-  record Processes(Set<ProcessId> current, Set<ProcessId> replaced) {}
+  record Processes(Set<ProcessId> current, Set<ProcessId> displaced, Set<ProcessId> replaced) {}
 
   /** Its successor has stopped, so no connected process of the same node id keeps it out. */
   @Test
@@ -74,10 +79,10 @@ class ReplacedCoordinatorTest extends LoadFixture {
     original.setAddress(peer.getNodeId(), cluster.getNode("worker-0").getTransport().getAddress());
     try (Transport duplicate = openDialer(peer.getNodeId(), originalId.incarnation + 1)) {
       InProcessCluster.waitUntil(
-          "the duplicate has replaced it",
+          "the original knows that it was displaced",
           () -> {
             var _ = duplicate.call(peer.getNodeId(), new Ping());
-            return readProcesses(peer.getNodeId()).replaced.contains(originalId);
+            return original.getRefusalCount() > 0;
           });
 
       original.setAddress(peer.getNodeId(), peer.getAddress());
@@ -87,36 +92,58 @@ class ReplacedCoordinatorTest extends LoadFixture {
           () ->
               peer.getPeerIncarnation(COORDINATOR) == originalId.incarnation
                   && !original.isRefused());
+      assertThat(isDialerRefused(peer.getNodeId(), duplicate.getIncarnation())).isTrue();
     }
+    createTable(COORDINATOR, "t");
   }
 
+  /** No process answers at the configured address, so nothing decides between the two. */
   @Test
-  void duplicateCannotConnectWhileTheConfiguredAddressIsDialed() throws IOException {
+  void displacedProcessIsRefusedAtOnceAndAfterARestart() {
     startCluster(3, 1);
-    ProcessId original =
-        new ProcessId(COORDINATOR, cluster.getNode(COORDINATOR).getTransport().getIncarnation());
-    Transport peer = cluster.getNode("coordinator-1").getTransport();
-    InProcessCluster.waitUntil(
-        "the process is recorded",
-        () -> readProcesses(peer.getNodeId()).current.contains(original));
+    String peerId = "coordinator-1";
+    ProcessId original = waitUntilRecorded(peerId);
     cluster.killNode(COORDINATOR);
-    try (Transport duplicate = openDialer(peer.getNodeId(), original.incarnation + 1);
-        ServerSocket silent = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+
+    assertThat(isDialerRefused(peerId, original.incarnation + 1)).isFalse();
+
+    assertThat(isDialerRefused(peerId, original.incarnation)).isTrue();
+    InProcessCluster.waitUntil(
+        "the displacement is recorded", () -> readProcesses(peerId).displaced.contains(original));
+    cluster.killNode(peerId);
+    cluster.startNode(peerId);
+    assertThat(isDialerRefused(peerId, original.incarnation)).isTrue();
+  }
+
+  /** The node's name server still returns the old machine, so only other nodes can inform it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"coordinator-1", "worker-0"})
+  void replacedProcessIsRefusedAtAnOutdatedAddress(String nodeId) {
+    startCluster(3, 1);
+    ProcessId replaced = waitUntilRecorded(nodeId);
+    Transport peer = cluster.getNode(nodeId).getTransport();
+    peer.setAddress(COORDINATOR, peer.getAddress());
+    cluster.killNode(COORDINATOR);
+    cluster.startNode(COORDINATOR);
+    InProcessCluster.waitUntil(
+        "the replacement is recorded", () -> readProcesses(nodeId).replaced.contains(replaced));
+    cluster.killNode(COORDINATOR);
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    try (Transport resumed =
+        new Transport(
+            new TransportConfig(COORDINATOR, replaced.incarnation, address, readSecret(), 1))) {
+      resumed.registerOnEventLoop(Ping.class, _ -> true);
+      peer.setAddress(COORDINATOR, resumed.getAddress());
+
       InProcessCluster.waitUntil(
-          "the duplicate has replaced it",
+          "a dial has reached the old process",
           () -> {
-            var _ = duplicate.call(peer.getNodeId(), new Ping());
-            return readProcesses(peer.getNodeId()).replaced.contains(original);
+            Throwable error =
+                catchThrowable(() -> Futures.await(peer.call(COORDINATOR, new Ping())));
+            assertThat(error).as("the error of a call of the replaced process").isNotNull();
+            return String.valueOf(error.getMessage()).contains("has replaced");
           });
-      peer.setAddress(COORDINATOR, (InetSocketAddress) silent.getLocalSocketAddress());
-      assertThat(isDialerRefused(peer.getNodeId(), original.incarnation)).isTrue();
-      try (Transport redial = openDialer(peer.getNodeId(), duplicate.getIncarnation())) {
-        assertFails(
-            SqlState.CONNECTION_FAILURE,
-            "during authentication",
-            () -> Futures.await(redial.call(peer.getNodeId(), new Ping())));
-        assertThat(redial.isRefused()).isFalse();
-      }
     }
   }
 
@@ -125,7 +152,7 @@ class ReplacedCoordinatorTest extends LoadFixture {
     startCluster(3, 1);
     Transport refused = cluster.getNode(COORDINATOR).getTransport();
     Transport peer = cluster.getNode("coordinator-1").getTransport();
-    peer.setDialerCheck((nodeId, _) -> !nodeId.equals(COORDINATOR));
+    peer.setPeerCheck((nodeId, _) -> !nodeId.equals(COORDINATOR));
     peer.setAddress(COORDINATOR, cluster.getNode("worker-0").getTransport().getAddress());
     InProcessCluster.waitUntil(
         "it is refused",
@@ -144,7 +171,7 @@ class ReplacedCoordinatorTest extends LoadFixture {
     cluster.killNode("coordinator-2");
     Transport refused = cluster.getNode(COORDINATOR).getTransport();
     Transport peer = cluster.getNode("coordinator-1").getTransport();
-    peer.setDialerCheck((nodeId, _) -> !nodeId.equals(COORDINATOR));
+    peer.setPeerCheck((nodeId, _) -> !nodeId.equals(COORDINATOR));
     peer.setAddress(COORDINATOR, cluster.getNode("worker-0").getTransport().getAddress());
     InProcessCluster.waitUntil(
         "it is refused",
@@ -153,7 +180,7 @@ class ReplacedCoordinatorTest extends LoadFixture {
           return refused.isRefused();
         });
 
-    peer.setDialerCheck((_, _) -> true);
+    peer.setPeerCheck((_, _) -> true);
     peer.setAddress(COORDINATOR, refused.getAddress());
 
     RaftCatalog catalog = (RaftCatalog) cluster.getCoordinator(COORDINATOR).getCatalog();
@@ -166,7 +193,7 @@ class ReplacedCoordinatorTest extends LoadFixture {
   void refusedPairServesNothingAlthoughItIsAQuorum() {
     startCluster(3, 1);
     Transport survivor = cluster.getNode("coordinator-2").getTransport();
-    survivor.setDialerCheck((nodeId, _) -> !OLD_IDS.contains(nodeId));
+    survivor.setPeerCheck((nodeId, _) -> !OLD_IDS.contains(nodeId));
     for (String nodeId : OLD_IDS) {
       survivor.setAddress(nodeId, cluster.getNode("worker-0").getTransport().getAddress());
       survivor.disconnect(nodeId, "its address has changed");
@@ -179,7 +206,7 @@ class ReplacedCoordinatorTest extends LoadFixture {
 
   /** All other nodes have new addresses, so the old pair reaches none of them. */
   @Test
-  void replacedPairWithoutContactServesNoOldCatalog() throws IOException {
+  void replacedPairWithoutContactServesNoOldCatalog() throws IOException, SQLException {
     InProcessOptions options =
         InProcessOptions.ofWorkers(1)
             .withCoordinatorCount(3)
@@ -199,23 +226,53 @@ class ReplacedCoordinatorTest extends LoadFixture {
     }
 
     try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
-      ExpectedFailure.assertBugShows(
-          510,
-          "Expecting empty",
-          () -> assertThat(snapshot.getState().tables().keySet()).isEmpty());
+      assertFails(SqlState.CANNOT_CONNECT_NOW, "no lease", () -> snapshot.getTableVersion(tableId));
     }
+    for (String sql :
+        List.of("TABLE information_schema.tables", "CREATE USER late", "DROP TABLE t")) {
+      try (Connection connection = cluster.connect(COORDINATOR)) {
+        assertThatThrownBy(() -> Jdbc.execute(connection, sql), sql)
+            .hasMessageContaining("no lease");
+      }
+    }
+  }
+
+  @Test
+  void pairServesWhileItReachesMostWorkers() {
+    startClusterWithTable(InProcessOptions.ofWorkers(3).withCoordinatorCount(3));
+    List.of("coordinator-2", "worker-2").forEach(cluster::killNode);
+    commitLoad(0);
+
+    cluster.killNode("worker-1");
+    cluster.waitUntilReady();
+    assertFails(SqlState.CANNOT_CONNECT_NOW, "1 of 3 workers", () -> createTable(COORDINATOR, "u"));
+
+    restartNode("worker-1");
+    createTable(COORDINATOR, "u");
+    assertLoads(0);
+  }
+
+  private ProcessId waitUntilRecorded(String nodeId) {
+    ProcessId process =
+        new ProcessId(COORDINATOR, cluster.getNode(COORDINATOR).getTransport().getIncarnation());
+    InProcessCluster.waitUntil(
+        "the process is recorded", () -> readProcesses(nodeId).current.contains(process));
+    return process;
+  }
+
+  private Credential readSecret() {
+    return Credential.ofClusterSecret(Node.readSecret(directory.resolve("secret")));
   }
 
   private Processes readProcesses(String nodeId) {
     return RecordFiles.readRecord(
             cluster.getNode(nodeId).getDisks().getFirst(), "coordinator-processes", Processes.class)
-        .orElse(new Processes(Set.of(), Set.of()));
+        .orElse(new Processes(Set.of(), Set.of(), Set.of()));
   }
 
   private Transport openDialer(String nodeId, long incarnation) {
-    Credential secret = Credential.ofClusterSecret(Node.readSecret(directory.resolve("secret")));
     Transport dialer =
-        new Transport(new TransportConfig(COORDINATOR, incarnation, null, secret, 1));
+        new Transport(new TransportConfig(COORDINATOR, incarnation, null, readSecret(), 1));
     dialer.setAddress(nodeId, cluster.getNode(nodeId).getTransport().getAddress());
     return dialer;
   }

@@ -71,7 +71,7 @@ class ReplacedDirectoryTest extends LoadFixture {
     Supplier<Processes> readProcesses =
         () ->
             RecordFiles.readRecord(workerDisk, PROCESSES_FILE_NAME, Processes.class)
-                .orElse(new Processes(Set.of(), Set.of()));
+                .orElse(new Processes(Set.of(), Set.of(), Set.of()));
     InProcessCluster.waitUntil(
         "the process is recorded", () -> readProcesses.get().current().contains(killed));
 

@@ -210,11 +210,7 @@ class TransactionTest extends SqlClientTestBase {
     Node node = cluster.getNode("coordinator-0");
     Transactions transactions =
         new Transactions(
-            services.catalog(),
-            membership,
-            new FailureDiagnoser(node, membership),
-            node.getTransport(),
-            node.getClock());
+            services.catalog(), membership, new FailureDiagnoser(node, membership), node);
     try (Transaction transaction = transactions.begin(false);
         CatalogSnapshot snapshot = transaction.openSnapshot()) {
       transaction.dropTable(snapshot.findTable("dropped_at_once").orElseThrow().id(), false);

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog on one coordinator. It forwards to the leader, and retries across elections. */
@@ -50,6 +51,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private final MemberSupervisor supervisor;
   private final SnapshotLeases leases = new SnapshotLeases();
   private volatile Consumer<Set<Long>> rollbackCheck = _ -> {};
+  private volatile Supplier<Runnable> leaseChecks = () -> () -> {};
   private volatile boolean hasCaughtUp;
   private volatile boolean hasSavedOwnEntry;
 
@@ -75,8 +77,14 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         leases.openSnapshot(
             getLocalState(), () -> retryOnLeader(attempt -> readState(attempt, incarnations)));
     hasCaughtUp = true;
+    Runnable leaseCheck = leaseChecks.get();
     return new CatalogSnapshot(
-        leased.getState(), leased::close, () -> rollbackCheck.accept(incarnations));
+        leased.getState(),
+        leased::close,
+        () -> {
+          rollbackCheck.accept(incarnations);
+          leaseCheck.run();
+        });
   }
 
   @Override
@@ -145,6 +153,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   /** Sets the check of a snapshot, by the incarnations of the quorum that has confirmed it. */
   public void setRollbackCheck(Consumer<Set<Long>> check) {
     rollbackCheck = check;
+  }
+
+  /** Sets the source of each new snapshot's check that this coordinator may serve it. */
+  public void setLeaseChecks(Supplier<Runnable> checks) {
+    leaseChecks = checks;
   }
 
   /** Lets the other coordinators elect a leader among themselves. */

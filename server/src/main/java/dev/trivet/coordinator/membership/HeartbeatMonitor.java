@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -56,6 +57,7 @@ final class HeartbeatMonitor implements Membership {
   private final AtomicLong declaredFailureCount = new AtomicLong();
   private OptionalLong clusterId = OptionalLong.empty();
   private final LongSupplier getNanoTime;
+  private ObjLongConsumer<String> echoListener = (_, _) -> {};
   private long lastActiveNanos;
   private long tick;
   private int workerCount;
@@ -161,6 +163,11 @@ final class HeartbeatMonitor implements Membership {
   }
 
   @Override
+  public synchronized void setEchoListener(ObjLongConsumer<String> listener) {
+    echoListener = listener;
+  }
+
+  @Override
   public long getDeclaredFailureCount() {
     return declaredFailureCount.get();
   }
@@ -219,8 +226,10 @@ final class HeartbeatMonitor implements Membership {
         // Skipped intervals age an echo twice: before it is sent, and until the next one.
         int skippedTicks = heartbeat.idle() ? 2 * (Heartbeat.IDLE_INTERVAL_COUNT - 1) : 0;
         acceptEcho(entry, echo.tick() + skippedTicks);
+        echoListener.accept(nodeId, echo.nanoTime());
       }
-      return new HeartbeatReply(transport.getIncarnation(), tick, entry.absenceId);
+      return new HeartbeatReply(
+          transport.getIncarnation(), tick, getNanoTime.getAsLong(), entry.absenceId);
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /** The workers as this coordinator sees them. */
@@ -37,6 +38,12 @@ public interface Membership {
 
   /** Admits one of {@link #getUnidentifiedWorkers}, or marks it as foreign until the next call. */
   default void identifyWorker(WorkerDescription worker, boolean isForeign) {}
+
+  /**
+   * Calls {@code listener}, which must not block, for each heartbeat that echoes a reply of this
+   * process: with the worker's id, and the {@link System#nanoTime} of that reply.
+   */
+  default void setEchoListener(ObjLongConsumer<String> listener) {}
 
   /** Returns every worker that has registered since this coordinator started, by node id. */
   List<WorkerStatus> getWorkers();

@@ -63,10 +63,10 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
                 load -> deletedCounts.getOrDefault(load.loadId(), 0L) >= load.getLiveRowCount());
   }
 
-  /** Records a commit without loads. If only one worker can, its record counts as two. */
-  void recordDefinition(Catalog catalog, RecordHistory request) {
+  /** Lets the only worker that has recorded a commit reveal a rollback of all coordinators. */
+  void markSingleRecord(Catalog catalog, RecordHistory request) {
     CatalogState state = catalog.getLocalState();
-    if (!recordOnAnyWorkers(state, request) && !listUsableWorkers(state).isEmpty()) {
+    if (!listUsableWorkers(state).isEmpty()) {
       long version = catalog.commitChanges(List.of(new Change.MarkSingleRecord()));
       RecordHistory marked = new RecordHistory(request.history().withSingleRecord(version));
       var _ = Futures.await(sendRecord(listUsableWorkers(state), marked, 1));

@@ -10,22 +10,18 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
-import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Transport;
-import dev.trivet.storage.StorageMessages.RecordHistory;
-import dev.trivet.storage.StorageMessages.RecordRemoval;
+import dev.trivet.node.Node;
 import dev.trivet.storage.StoredLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +41,7 @@ public final class Transactions {
   private final FailureDiagnoser diagnoser;
   private final Transport transport;
   private final Clock clock;
+  private final CommitWitnesses witnesses;
   private final LastReplicaMaps lastReplicaMaps;
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
@@ -53,16 +50,13 @@ public final class Transactions {
   private final AtomicInteger registeringCount = new AtomicInteger();
 
   public Transactions(
-      Catalog catalog,
-      Membership membership,
-      FailureDiagnoser diagnoser,
-      Transport transport,
-      Clock clock) {
+      Catalog catalog, Membership membership, FailureDiagnoser diagnoser, Node node) {
     this.diagnoser = diagnoser;
     this.catalog = catalog;
     this.membership = membership;
-    this.transport = transport;
-    this.clock = clock;
+    transport = node.getTransport();
+    clock = node.getClock();
+    witnesses = new CommitWitnesses(node, catalog, membership);
     lastReplicaMaps = new LastReplicaMaps(catalog, openLoads.keySet());
   }
 
@@ -111,35 +105,12 @@ public final class Transactions {
   /**
    * Has the workers that store the loads of this process's entry {@code version} record it. A copy
    * of the catalog from before the entry would otherwise abort those loads and delete their files.
-   * Never throws, because the entry has committed.
+   * Throws {@code TRANSACTION_RESOLUTION_UNKNOWN} if the entry lacks {@link CommitWitnesses}.
    *
    * @param removesLoads whether the entry has taken loads out of the catalog
    */
   public void recordCommit(long version, Stream<String> nodeIds, boolean removesLoads) {
-    CatalogState state = catalog.getLocalState();
-    RecordHistory request =
-        new RecordHistory(state.history().withEntry(catalog.getIdOffset(), version));
-    Map<String, RecordHistory> requests =
-        nodeIds.distinct().collect(Collectors.toMap(nodeId -> nodeId, _ -> request));
-    state.foreignNodeIds().forEach(requests::remove);
-    CommitRecorder recorder = new CommitRecorder(transport, membership::isUp);
-    Runnable writeRecords =
-        () -> {
-          if (requests.isEmpty()) {
-            recorder.recordDefinition(catalog, request);
-          } else {
-            WorkerReplies.callWorkers(transport, membership, requests);
-          }
-          if (removesLoads) {
-            recorder.recordRemoval(catalog, new RecordRemoval(state.removals().version(), version));
-          }
-        };
-    try {
-      // On another thread, so that a statement's cancellation ends only the wait.
-      Futures.await(CompletableFuture.runAsync(writeRecords, Thread::startVirtualThread));
-    } catch (TrivetException _) {
-      // The statement was canceled, or the quorum is lost. A later round records the entry.
-    }
+    witnesses.awaitWitnesses(version, nodeIds.distinct().toList(), removesLoads);
   }
 
   /** Leaves the load to the leader, which aborts it unless it has committed. */

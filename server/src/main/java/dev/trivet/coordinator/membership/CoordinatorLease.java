@@ -1,0 +1,194 @@
+package dev.trivet.coordinator.membership;
+
+import dev.trivet.catalog.Placement;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.io.Transport;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeMessages.Heartbeat;
+import dev.trivet.node.NodeMessages.Ping;
+import dev.trivet.node.PeriodicTask;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's right to serve. Two replaced processes are a Raft quorum, and cannot know that
+ * they were replaced. So a coordinator also needs recent grants from all coordinators or from most
+ * workers.
+ *
+ * <p>Nodes keep no connection with a replaced process, so any round trip is a grant. It counts from
+ * the start of the round trip, on this process's clock, and ends with the connection. Workers grant
+ * by their heartbeats, and coordinators by answering pings.
+ */
+public final class CoordinatorLease implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final Transport transport;
+  private final Membership membership;
+  private final List<String> peerIds;
+  private final Supplier<@Nullable Placement> placements;
+  private final LongSupplier getNanoTime;
+  private final long durationNanos;
+  private final PeriodicTask renewals;
+  private final Map<String, CompletableFuture<Boolean>> pendingPings = new ConcurrentHashMap<>();
+  private final Map<String, Long> grantStartNanos = new HashMap<>();
+
+  /** Caches the result of {@link #getRemainingNanos}, which visits every worker. */
+  private long expiryNanos;
+
+  /** Starts collecting grants. {@code placements} returns null while a new cluster has none. */
+  public CoordinatorLease(
+      Transport transport,
+      Membership membership,
+      List<String> coordinatorIds,
+      NodeConfig.Timing timing,
+      Supplier<@Nullable Placement> placements,
+      LongSupplier getNanoTime) {
+    this.transport = transport;
+    this.membership = membership;
+    this.placements = placements;
+    this.getNanoTime = getNanoTime;
+    peerIds = coordinatorIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
+    // An idle worker's echo is two idle intervals old when the next one arrives.
+    durationNanos =
+        2 * Heartbeat.IDLE_INTERVAL_COUNT * timing.heartbeatInterval().toNanos()
+            + timing.failureTimeout().toNanos() / 3;
+    expiryNanos = getNanoTime.getAsLong();
+    renewals =
+        new PeriodicTask(
+            "coordinator-lease", timing.heartbeatInterval(), () -> peerIds.forEach(this::pingNode));
+    membership.setEchoListener(this::addGrant);
+    transport.addDisconnectListener((nodeId, _) -> removeGrant(nodeId));
+    renewals.start();
+  }
+
+  /**
+   * Returns the check of a snapshot that has just been read. The lease need only be held at one
+   * moment after that.
+   */
+  public Runnable createSnapshotCheck() {
+    return isHeld() ? () -> {} : this::awaitLease;
+  }
+
+  @Override
+  public void close() {
+    renewals.close();
+  }
+
+  /**
+   * Has no timeout, since slow nodes are no failure. A ping ends when its node is declared failed.
+   */
+  private void awaitLease() {
+    boolean isViewStable = false;
+    while (!isHeld()) {
+      List<String> workerIds = listWorkers();
+      Set<String> answeredIds = pingUntilHeld(workerIds);
+      List<String> missingIds = peerIds.stream().filter(id -> !answeredIds.contains(id)).toList();
+      long workerCount = workerIds.stream().filter(answeredIds::contains).count();
+      if (!isHeld() && !missingIds.isEmpty() && 2 * workerCount <= workerIds.size()) {
+        if (isViewStable) {
+          throw new TrivetException(
+              SqlState.CANNOT_CONNECT_NOW,
+              ("coordinator %s has no lease: it needs all coordinators or most workers, but"
+                      + " reaches neither %s nor more than %d of %d workers")
+                  .formatted(transport.getNodeId(), missingIds, workerCount, workerIds.size()));
+        }
+        membership.awaitStableView();
+        isViewStable = true;
+      }
+    }
+  }
+
+  /** Returns the nodes that have answered once the lease is held or all pings have ended. */
+  private Set<String> pingUntilHeld(List<String> workerIds) {
+    Map<String, CompletableFuture<Boolean>> pings = new HashMap<>();
+    Stream.concat(peerIds.stream(), workerIds.stream()).forEach(id -> pings.put(id, pingNode(id)));
+    List<CompletableFuture<Void>> allPings =
+        List.of(CompletableFuture.allOf(pings.values().toArray(CompletableFuture[]::new)));
+    boolean hasEnded = false;
+    while (!hasEnded && !isHeld()) {
+      hasEnded = Futures.awaitQuietly(allPings, POLL_INTERVAL);
+    }
+    pings.values().removeIf(ping -> !ping.getNow(false));
+    return pings.keySet();
+  }
+
+  /** Completes with whether the node has answered. Concurrent callers share one ping. */
+  private CompletableFuture<Boolean> pingNode(String nodeId) {
+    CompletableFuture<Boolean> ping = new CompletableFuture<>();
+    CompletableFuture<Boolean> pending = pendingPings.putIfAbsent(nodeId, ping);
+    if (pending != null) {
+      return pending;
+    }
+    long startNanos = getNanoTime.getAsLong();
+    var _ =
+        transport
+            .call(nodeId, new Ping())
+            .thenRun(() -> addGrant(nodeId, startNanos))
+            .whenComplete(
+                (_, error) -> {
+                  pendingPings.remove(nodeId);
+                  ping.complete(error == null);
+                });
+    return ping;
+  }
+
+  synchronized void addGrant(String nodeId, long startNanos) {
+    grantStartNanos.merge(nodeId, startNanos, (old, added) -> added - old > 0 ? added : old);
+  }
+
+  private synchronized void removeGrant(String nodeId) {
+    if (grantStartNanos.remove(nodeId) != null) {
+      expiryNanos = getNanoTime.getAsLong();
+    }
+  }
+
+  private boolean isHeld() {
+    synchronized (this) {
+      if (peerIds.isEmpty() || expiryNanos - getNanoTime.getAsLong() > 0) {
+        return true;
+      }
+    }
+    List<String> workerIds = listWorkers();
+    synchronized (this) {
+      long nowNanos = getNanoTime.getAsLong();
+      long remainingNanos =
+          Math.max(
+              getRemainingNanos(peerIds, peerIds.size(), nowNanos),
+              getRemainingNanos(workerIds, workerIds.size() / 2 + 1, nowNanos));
+      expiryNanos = nowNanos + remainingNanos;
+      return remainingNanos > 0;
+    }
+  }
+
+  /** Returns for how long at least {@code grantCount} grants of {@code nodeIds} stay valid. */
+  private long getRemainingNanos(List<String> nodeIds, int grantCount, long nowNanos) {
+    long[] remainingNanos =
+        nodeIds.stream()
+            .mapToLong(id -> grantStartNanos.getOrDefault(id, nowNanos - durationNanos))
+            .map(startNanos -> startNanos + durationNanos - nowNanos)
+            .sorted()
+            .toArray();
+    return nodeIds.size() < grantCount ? 0 : remainingNanos[nodeIds.size() - grantCount];
+  }
+
+  /** Leaves out the workers that have substitutes. */
+  private List<String> listWorkers() {
+    Placement placement = placements.get();
+    return placement == null
+        ? List.of()
+        : placement.getNodeIds().stream()
+            .filter(nodeId -> !placement.replacedNodeIds().contains(nodeId))
+            .toList();
+  }
+}
