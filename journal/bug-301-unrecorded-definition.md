@@ -17,11 +17,9 @@ is still acknowledged, so that workers need not run for DDL. The leader records 
 **With one worker up,** a further entry now marks in the history that the commit has a single record. A catalog that
 lacks the mark refuses reads and commits for that one worker (`CoordinatorRollbackTest.lostDefinitionIsNoticedAlthoughOnlyOneWorkerRan`).
 
-**At `statement_timeout`** a statement whose entry has committed still succeeds, but the recording now goes on without it
+**At `statement_timeout`** the recording goes on without the statement
 (`PartialFailureTest.canceledWaitDoesNotEndTheRecordingOfADefinition`).
 
-**What remains.** If no worker recorded the DDL, or the only one is down at the restart, a rollback of two coordinators'
-disks loses it unnoticed. No check can find that: every running node then has exactly the files that it would have if the
-statement had never been sent. Only refusing the DDL would avoid it. One dead worker of two, or full disks, would then
-block `DROP USER` and `DROP TABLE`, which breaks a promise about one fault for the sake of two faults that the
-guarantees exclude. `CoordinatorRollbackTest.lostDefinitionIsNoticedAlthoughNoWorkerRan` is an expected failure.
+**What remained.** If no worker recorded the DDL, or the only one was down at the restart, a rollback of two coordinators'
+disks lost it unnoticed. This entry claimed that only refusing DDL without two workers could avoid that. It overlooked the
+third coordinator: see [the third witness](third-witness.md).

@@ -17,9 +17,7 @@ simpler, but would lock out a restart after the clock is set back.
 **Limits.** A node that did not restart accepts the old process for 6 s after its last connection, so that an accidental
 duplicate does not oust the original. It also accepts whichever process it finds at the configured address.
 
-**What remains.** Two replaced processes are a quorum. Each stops serving once any node has refused it. Until then, or if
-they reach no other node, they answer catalog queries and accept DDL. No protocol can prevent that, because to them it is
-the loss of the third coordinator. The manual says to make sure that they cannot resume.
+**What remained.** Two replaced processes are a quorum, and served until a node had refused them. To them it looks like the
+loss of the third coordinator, but also of all workers. [The third witness](third-witness.md) uses that, and ends both limits above.
 
-**Test.** `ReplacedCoordinatorTest`, whose `replacedPairWithoutContactServesNoOldCatalog` is an expected failure. The
-tester's script passes, and did so with `--pair` in one run.
+**Test.** `ReplacedCoordinatorTest`.

@@ -13,3 +13,5 @@ A refusal no longer counts once the refusing node is connected.
 admits the predecessor.
 
 **Test.** `ReplacedCoordinatorTest.originalIsAdmittedAgainAfterADuplicateHasDisplacedIt`. The tester's script passes.
+
+**Later.** [The third witness](third-witness.md) replaced the redial by a connection of its own.

@@ -17,3 +17,5 @@ address for a coordinator is unreachable stays without a connection to it while 
 
 **Test.** In `ReplacedCoordinatorTest`, `duplicateCannotConnectWhileTheConfiguredAddressIsDialed` and
 `refusalEndsWithTheRefusingNode` fail without the fix. Only the scripts cover the repeated dial.
+
+**Later.** [The third witness](third-witness.md) replaced the redial by a connection of its own.

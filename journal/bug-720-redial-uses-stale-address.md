@@ -15,7 +15,8 @@ coordinators have answered.
 **Cost.** A slow name server delays a dial by up to 0.5 s. An original that a duplicate has displaced needs both other
 coordinators in order to rejoin.
 
-**Limit.** A node whose name server is down or out of date still finds the old process at the configured address.
+**What remained.** A node whose name server was down or out of date still admitted the old process at the configured address.
+With [the third witness](third-witness.md), a replacement is permanent.
 
 **Test.** `NodeIdentityTest.dialUsesTheResultOfItsOwnLookup` and
 `ReplacedCoordinatorTest.readmittedProcessAbstainsUntilAllOthersHaveAnswered`.

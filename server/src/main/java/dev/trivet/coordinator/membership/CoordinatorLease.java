@@ -143,7 +143,7 @@ public final class CoordinatorLease implements AutoCloseable {
     return ping;
   }
 
-  synchronized void addGrant(String nodeId, long startNanos) {
+  private synchronized void addGrant(String nodeId, long startNanos) {
     grantStartNanos.merge(nodeId, startNanos, (old, added) -> added - old > 0 ? added : old);
   }
 
@@ -182,13 +182,8 @@ public final class CoordinatorLease implements AutoCloseable {
     return nodeIds.size() < grantCount ? 0 : remainingNanos[nodeIds.size() - grantCount];
   }
 
-  /** Leaves out the workers that have substitutes. */
   private List<String> listWorkers() {
     Placement placement = placements.get();
-    return placement == null
-        ? List.of()
-        : placement.getNodeIds().stream()
-            .filter(nodeId -> !placement.replacedNodeIds().contains(nodeId))
-            .toList();
+    return placement == null ? List.of() : placement.getNodeIds();
   }
 }

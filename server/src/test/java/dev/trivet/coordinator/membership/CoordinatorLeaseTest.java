@@ -1,0 +1,142 @@
+package dev.trivet.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.catalog.Placement;
+import dev.trivet.io.Transport;
+import dev.trivet.io.TransportConfig;
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeMessages.Heartbeat;
+import dev.trivet.node.NodeMessages.HeartbeatReply;
+import dev.trivet.node.NodeMessages.Ping;
+import dev.trivet.node.NodeMessages.WorkerDescription;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A node without an address fails every ping, so only its heartbeats can grant the lease. */
+@Timeout(60)
+class CoordinatorLeaseTest {
+  private static final NodeConfig.Timing TIMING = NodeConfig.Timing.DEFAULT;
+
+  /** Shortens the monitor's wait for workers, which takes real time. */
+  private static final NodeConfig.Timing MONITOR_TIMING =
+      new NodeConfig.Timing(
+          Duration.ofMillis(1),
+          Duration.ofMillis(6),
+          TIMING.maintenanceInterval(),
+          TIMING.replacementDelay(),
+          TIMING.leaseTimeout());
+
+  @AutoClose
+  private final Transport transport = new Transport(TransportConfig.forLoopback("a", "secret"));
+
+  private final AtomicLong nowNanos = new AtomicLong();
+  private final HeartbeatMonitor monitor =
+      new HeartbeatMonitor(transport, MONITOR_TIMING, 1, () -> {}, nowNanos::get);
+  private final Map<String, HeartbeatReply> lastReplies = new HashMap<>();
+  private long sequence;
+
+  @Test
+  void idleHeartbeatsOfMostWorkersKeepTheLease() {
+    try (CoordinatorLease lease = openLease(1000)) {
+      sendHeartbeats(501);
+      advanceSeconds(Heartbeat.IDLE_INTERVAL_COUNT);
+      for (int round = 0; round < 5; round++) {
+        sendHeartbeats(501);
+        advanceSeconds(Heartbeat.IDLE_INTERVAL_COUNT);
+        assertThatCode(lease.createSnapshotCheck()::run).doesNotThrowAnyException();
+      }
+
+      sendHeartbeats(500);
+      advanceSeconds(2);
+
+      assertNoLease(lease);
+    }
+  }
+
+  @Test
+  void heartbeatThatWasQueuedDuringAPauseGrantsNothing() {
+    try (CoordinatorLease lease = openLease(3)) {
+      sendHeartbeats(3);
+      advanceSeconds(12);
+      sendHeartbeats(3);
+
+      assertNoLease(lease);
+    }
+  }
+
+  @Test
+  void snapshotOutlivesTheLeaseUnderWhichItWasRead() {
+    try (CoordinatorLease lease = openLease(3)) {
+      sendHeartbeats(2);
+      sendHeartbeats(2);
+      Runnable check = lease.createSnapshotCheck();
+
+      advanceSeconds(12);
+
+      assertNoLease(lease);
+      assertThatCode(check::run).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void repliesThatTakeLongerThanTheLeaseDelayAStatementWithoutFailingIt() {
+    AtomicInteger pingCount = new AtomicInteger();
+    try (CoordinatorLease lease = openLease(1);
+        Transport worker = new Transport(TransportConfig.forLoopback("worker-0", "secret"))) {
+      worker.registerOnEventLoop(
+          Ping.class,
+          _ -> {
+            advanceSeconds(pingCount.incrementAndGet() <= 5 ? 60 : 1);
+            return true;
+          });
+      transport.setAddress(worker.getNodeId(), worker.getAddress());
+
+      lease.createSnapshotCheck().run();
+      lease.createSnapshotCheck().run();
+
+      assertThat(pingCount).hasValue(6);
+    }
+  }
+
+  private CoordinatorLease openLease(int workerCount) {
+    Placement placement =
+        Placement.create(
+            IntStream.range(0, workerCount)
+                .mapToObj(index -> new Placement.Node("worker-" + index, "host-" + index, 1))
+                .toList());
+    return new CoordinatorLease(
+        transport, monitor, List.of("a", "b", "c"), TIMING, () -> placement, nowNanos::get);
+  }
+
+  private void sendHeartbeats(int workerCount) {
+    for (int index = 0; index < workerCount; index++) {
+      String nodeId = "worker-" + index;
+      WorkerDescription worker =
+          new WorkerDescription(new NodeAddress(nodeId, NodeConfig.LOOPBACK, 1), 1, 1, 1, 1, false);
+      lastReplies.put(
+          nodeId,
+          monitor.acceptHeartbeat(
+              new Heartbeat(worker, 0, ++sequence, null, true, true, lastReplies.get(nodeId))));
+    }
+  }
+
+  private void advanceSeconds(int seconds) {
+    nowNanos.addAndGet(Duration.ofSeconds(seconds).toNanos());
+  }
+
+  private static void assertNoLease(CoordinatorLease lease) {
+    assertThatThrownBy(lease.createSnapshotCheck()::run).hasMessageContaining("a has no lease");
+  }
+}
