@@ -1,0 +1,33 @@
+# Promises that became weaker between 259d100 and 4b242d6e
+
+A model-labelled review found these. None of the three is restored, for the reasons below.
+
+## A restart of all coordinators also needs the workers
+
+259d100 served SQL once all three coordinators were present. Now reads and commits also fail while two workers are down that had no
+substitutes before the restart.
+
+Those two may be the only nodes that know of a commit which the coordinators' disks have lost. The running nodes then have the same
+files as after a plain restart, so a rule that answers in one case answers wrongly in the other, as 259d100 did
+([bug 84](bug-084-rolled-back-catalog-answers.md)). [The third witness](third-witness.md) does not change that: a commit still
+succeeds on two coordinators and two workers, as it must while the third coordinator is down. Retiring the two workers ends the refusal.
+
+## A resize can stop for lack of space
+
+The manual of 259d100 named no limit of space for a move. Now a move stops when a fifth of a worker's capacity is left, and a file keeps
+its unused space while no other worker has room for its remaining sections.
+
+Exact queries, running loads and two copies are still promised throughout. The first limit serves that promise: a move that takes all
+free space fails loads, and leaves none for the repair of a lost copy. The second limit is bug 441, which has its own entry.
+
+## `PingTrackerTest` lost four tests
+
+`slowReplyRaisesTheTimeout`, `longPauseRaisesTheTimeoutOnlyToItsMaximum`, `outliersDecayWhileNoQueryRuns` and
+`timeoutStartsAboveItsMinimum` asserted that one worker's delay, or a start, raises the stall timeout of all queries. That behavior was
+[bug 291](bug-291-earlier-pause-disables-stall-detection.md): it broke the promise of a restart 2 s after a freeze.
+
+| What they protected | Its test now |
+|---|---|
+| A slow but healthy worker does not restart a query without end | `StallRestartTest.fourRestartsRequireALongStall`, `eachLongStallIsReportedOnce` |
+| A pause does not disable detection | `earlierPauseDoesNotRaiseTheTimeout`, which is stricter |
+| Load raises the timeout, and that decays without queries | `commonDelayRaisesTheTimeoutUntilItDecays` |
