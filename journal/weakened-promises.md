@@ -1,6 +1,6 @@
 # Promises that became weaker between 259d100 and 4b242d6e
 
-A model-labelled review found these. None of the three is restored, for the reasons below.
+A model-labelled review found these. The second is restored, and the others stay as they are, for the reasons below.
 
 ## A restart of all coordinators also needs the workers
 
@@ -12,13 +12,13 @@ files as after a plain restart, so a rule that answers in one case answers wrong
 ([bug 84](bug-084-rolled-back-catalog-answers.md)). [The third witness](third-witness.md) does not change that: a commit still
 succeeds on two coordinators and two workers, as it must while the third coordinator is down. Retiring the two workers ends the refusal.
 
-## A resize can stop for lack of space
+## A resize on full disks could leave one copy
 
-The manual of 259d100 named no limit of space for a move. Now a move stops when a fifth of a worker's capacity is left, and a file keeps
-its unused space while no other worker has room for its remaining sections.
+259d100 promised two copies through a resize and any node's failure, with no limit of space. 4b242d6e listed two exceptions, which are
+now fixed: [bug 620](bug-620-replacement-leaves-single-copies.md) and [bug 441](bug-441-large-file-keeps-unused-space.md).
 
-Exact queries, running loads and two copies are still promised throughout. The first limit serves that promise: a move that takes all
-free space fails loads, and leaves none for the repair of a lost copy. The second limit is bug 441, which has its own entry.
+A move for balance still stops when a fifth of a worker's capacity is left, and its sections keep their two old copies. That limit
+serves the promise: a move that takes all free space fails loads, and leaves none for the repair of a lost copy.
 
 ## `PingTrackerTest` lost four tests
 

@@ -83,6 +83,9 @@ final class MemberSupervisor implements AutoCloseable {
           + current.message
           + RESTORE_HINT;
     }
+    if (transport.isRefused()) {
+      return "another process has replaced it; stop this one";
+    }
     if (findMember().map(RaftMember::hasFailed).orElse(true)) {
       return "it cannot write its catalog log; check its disk";
     }
