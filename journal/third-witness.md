@@ -45,6 +45,10 @@ The old process is admitted again, but abstains until it has the others' log pos
 A duplicate that connects even briefly makes the original abstain until both others have answered. Before, an original that
 returned within 6 s voted without the duplicate's entries.
 
-**Tests.** Eight cases of `ReplacedCoordinatorTest` and `CoordinatorRollbackTest` fail without the change.
+**Tests.** Seven cases of `ReplacedCoordinatorTest` and `CoordinatorRollbackTest` fail without the change.
 `duplicateCannotConnectWhileTheConfiguredAddressIsDialed` was deleted with the redial. `CoordinatorLeaseTest` drives 1,000 workers'
 heartbeats on an injected clock, and replies that take five times the lease.
+
+On real processes, upgraded from 4b242d6e, two coordinators were stopped, replaced at other addresses and resumed, while one worker
+kept their old addresses. In three runs the old pair answered nothing, and the others gave the new definition of a view. In one run
+with a duplicate, none of 184 queries on the original failed, and the longest took 6 s at a load average of up to 200 on 32 cores.

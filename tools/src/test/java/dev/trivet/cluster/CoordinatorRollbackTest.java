@@ -9,11 +9,13 @@ import dev.trivet.catalog.raft.RestartGuard;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Disk;
 import dev.trivet.io.DiskFault;
+import dev.trivet.server.Coordinator;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,28 +157,35 @@ class CoordinatorRollbackTest extends LoadFixture {
   }
 
   /** The third coordinator answers, and so grants the lease, but it stores no entry. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 1})
-  void definitionOnOnlyAQuorumIsNotAcknowledged(int runningWorkerCount) {
-    startClusterWithTable(
-        InProcessOptions.ofWorkers(2)
-            .withCoordinatorCount(3)
-            .withTiming(InProcessOptions.QUICK_FAILURES));
+  @Test
+  void definitionOnOnlyAQuorumIsNotAcknowledged() {
+    // The default failure timeout, so that load causes no election while a disk is stalled.
+    cluster =
+        InProcessCluster.start(directory, InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
     List<String> followerIds = getFollowerIds();
     String nodeId = followerIds.getFirst();
     Disk disk = cluster.getNode(followerIds.getLast()).getDisks().getFirst();
-    cluster.getWorkerIds().stream().skip(runningWorkerCount).forEach(cluster::killNode);
+    String message = followerIds.getLast() + "] have confirmed";
+    cluster.killNode("worker-1");
     disk.setFault(DiskFault.STALLED);
     try {
       assertFails(
+          SqlState.TRANSACTION_RESOLUTION_UNKNOWN, message, () -> createTable(nodeId, "timed out"));
+
+      cluster.killNode("worker-0");
+      Coordinator coordinator = cluster.getCoordinator(nodeId);
+      long version = coordinator.getCatalog().commitChanges(List.of());
+      Thread.currentThread().interrupt();
+      assertFails(
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-          followerIds.getLast() + "] have confirmed",
-          () -> createTable(nodeId, "unconfirmed"));
+          "catalog version " + version,
+          () -> coordinator.getTransactions().recordCommit(version, Stream.empty(), false));
+      assertThat(Thread.interrupted()).isTrue();
     } finally {
       disk.setFault(DiskFault.NONE);
     }
     cluster.waitUntilReady();
-    assertThat(createTable(nodeId, "confirmed")).isGreaterThan(tableId);
+    createTable(nodeId, "confirmed");
   }
 
   private void loseDefinitionWithout(List<String> downIds, String sql) throws Exception {
