@@ -65,8 +65,7 @@ public final class CoordinatorLease implements AutoCloseable {
             + timing.failureTimeout().toNanos() / 3;
     expiryNanos = getNanoTime.getAsLong();
     renewals =
-        new PeriodicTask(
-            "coordinator-lease", timing.heartbeatInterval(), () -> peerIds.forEach(this::pingNode));
+        new PeriodicTask("coordinator-lease", timing.heartbeatInterval(), this::pingCoordinators);
     membership.setEchoListener(this::addGrant);
     transport.addDisconnectListener((nodeId, _) -> removeGrant(nodeId));
     renewals.start();
@@ -121,6 +120,12 @@ public final class CoordinatorLease implements AutoCloseable {
     }
     pings.values().removeIf(ping -> !ping.getNow(false));
     return pings.keySet();
+  }
+
+  private void pingCoordinators() {
+    for (String nodeId : peerIds) {
+      var _ = pingNode(nodeId);
+    }
   }
 
   /** Completes with whether the node has answered. Concurrent callers share one ping. */
