@@ -54,7 +54,7 @@ public sealed class DirectoryWorkload implements Workload permits SiltmarkWorklo
     return new DirectoryWorkload(name, directory, scaleFactor, seed, readQueries(queryDirectory));
   }
 
-  static List<Query> readQueries(Path queryDirectory) {
+  public static List<Query> readQueries(Path queryDirectory) {
     return WorkloadFiles.listFiles(queryDirectory, ".sql").stream()
         .map(file -> new Query(WorkloadFiles.getBaseName(file), WorkloadFiles.readSql(file)))
         .toList();

@@ -27,11 +27,13 @@ public final class LoadBenchmark {
    * The runs and their settings.
    *
    * @param patterns one run each, in sequence
+   * @param adHocQueries half of the traffic unless empty; the warmup passes omit them
    * @param warmupCount untimed passes over the queries before the first run
    * @param chartFile where to plot the workers' utilization, or null
    */
   public record Options(
       List<TrafficPattern> patterns,
+      List<Query> adHocQueries,
       int connectionCount,
       double timeFactor,
       int warmupCount,
@@ -55,7 +57,7 @@ public final class LoadBenchmark {
 
   /** Sends the traffic, and prints a preliminary line after each run. */
   public void run(String url) throws IOException, SQLException {
-    QueryMix mix = new QueryMix(queries);
+    QueryMix mix = new QueryMix(queries, options.adHocQueries);
     try (TrafficClient client =
         new TrafficClient(url, newSales, options.connectionCount, options.settings)) {
       for (int pass = 0; pass < options.warmupCount; pass++) {

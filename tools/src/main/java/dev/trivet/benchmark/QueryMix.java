@@ -5,12 +5,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
-/** The weighted query variants of {@code workload/variants.tsv}. */
+/** The weighted query variants of {@code workload/variants.tsv}, and optional ad hoc queries. */
 public final class QueryMix {
   /** Each variant as many times as its weight. */
   private final List<Query> draws = new ArrayList<>();
 
+  private final List<Query> adHocQueries;
+
   public QueryMix(List<Query> queries) {
+    this(queries, List.of());
+  }
+
+  /** Half of the draws come uniformly from {@code adHocQueries}, unless it is empty. */
+  public QueryMix(List<Query> queries, List<Query> adHocQueries) {
+    this.adHocQueries = adHocQueries;
     String table = WorkloadFiles.readText(WorkloadFiles.findDirectory().resolve("variants.tsv"));
     for (Query query : queries) {
       table
@@ -26,7 +34,8 @@ public final class QueryMix {
   }
 
   public Query draw(Random random) {
-    return draws.get(random.nextInt(draws.size()));
+    List<Query> source = adHocQueries.isEmpty() || random.nextBoolean() ? draws : adHocQueries;
+    return source.get(random.nextInt(source.size()));
   }
 
   private void addVariant(Query query, String[] fields) {

@@ -1,7 +1,9 @@
 package dev.trivet.cli;
 
+import dev.trivet.benchmark.DirectoryWorkload;
 import dev.trivet.benchmark.LoadBenchmark;
 import dev.trivet.benchmark.TrafficPattern;
+import dev.trivet.benchmark.Workload.Query;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.nio.file.Path;
@@ -36,6 +38,12 @@ final class TrafficOptions {
   @Nullable Integer burstSize;
 
   @Option(
+      names = "--ad-hoc-directory",
+      paramLabel = "DIR",
+      description = "Draw half of the queries from the .sql files of DIR.")
+  @Nullable Path adHocDirectory;
+
+  @Option(
       names = "--connections",
       paramLabel = "N",
       description = "Connections, spread over the coordinators. Default: ${DEFAULT-VALUE}.")
@@ -57,7 +65,27 @@ final class TrafficOptions {
       double timeFactor, int warmupCount, int runCount, Map<String, String> settings) {
     checkRange("--connections", connectionCount, MAX_CONNECTION_COUNT);
     return new LoadBenchmark.Options(
-        createPatterns(runCount), connectionCount, timeFactor, warmupCount, settings, chartFile);
+        createPatterns(runCount),
+        readAdHocQueries(),
+        connectionCount,
+        timeFactor,
+        warmupCount,
+        settings,
+        chartFile);
+  }
+
+  /** The prefix keeps the names apart from those that select a file of workload/merges. */
+  private List<Query> readAdHocQueries() {
+    if (adHocDirectory == null) {
+      return List.of();
+    }
+    List<Query> queries = DirectoryWorkload.readQueries(adHocDirectory);
+    if (queries.isEmpty()) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "--ad-hoc-directory %s has no .sql file".formatted(adHocDirectory));
+    }
+    return queries.stream().map(query -> new Query("+" + query.name(), query.sql())).toList();
   }
 
   private List<TrafficPattern> createPatterns(int runCount) {

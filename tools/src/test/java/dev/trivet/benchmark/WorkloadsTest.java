@@ -63,7 +63,8 @@ class WorkloadsTest {
   @CsvSource({
     "freight, freight/queries, KEYED",
     "siltmark-text, siltmark-text/queries, RANDOM",
-    "., analyst, KEYED"
+    "., analyst, KEYED",
+    "., reports, RANDOM"
   })
   void directoryWorkloadIsRight(String name, String queryDirectory, Layout layout)
       throws IOException, SQLException {
@@ -132,6 +133,10 @@ class WorkloadsTest {
             .containsPattern("all +4 ")
             .containsPattern("loads +[1-9]");
       }
+      String adHocOption = "--ad-hoc-directory=" + WorkloadFiles.findDirectory().resolve("reports");
+      assertThat(runBenchmark(cluster, 0, "load", "--arrivals=8", "--connections=2", adHocOption))
+          .containsPattern("\n\\+d\\d+ +[1-7] ")
+          .containsPattern("\nq0[19] +[1-7] ");
       assertThat(runCommand(cluster, "keyed", 1)).contains("has added sales to this cluster");
     }
   }
