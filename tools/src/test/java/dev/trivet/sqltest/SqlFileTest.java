@@ -2,6 +2,7 @@ package dev.trivet.sqltest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.benchmark.Jdbc;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
@@ -87,9 +89,12 @@ final class SqlFileTest {
     cluster.close();
   }
 
+  /** {@code -DsqlFile=NAME} selects files, and {@code -DsqlFileRunCount=N} repeats each. */
   static List<SqlFile> readFiles() throws IOException {
     return SqlFile.readAll().stream()
         .filter(file -> file.toString().contains(System.getProperty("sqlFile", "")))
+        .flatMap(
+            file -> Collections.nCopies(Integer.getInteger("sqlFileRunCount", 1), file).stream())
         .toList();
   }
 
@@ -122,11 +127,26 @@ final class SqlFileTest {
             .toList();
     for (int index = 0; index < outputs.size(); index++) {
       if (!outputs.get(index).equals(entry.expected())) {
-        return "%s%n  under %s%n  expected %s%n  but was  %s%n"
-            .formatted(entry.getSql(), SHAPES.get(index), entry.expected(), outputs.get(index));
+        List<String> plan =
+            entry.isQuery() ? explainQuery(connections.get(index), entry.getSql()) : List.of();
+        return "%s%n  under %s%n  expected %s%n  but was  %s%n%s%n"
+            .formatted(
+                entry.getSql(),
+                SHAPES.get(index),
+                entry.expected(),
+                outputs.get(index),
+                String.join("\n", plan));
       }
     }
     return "";
+  }
+
+  private static List<String> explainQuery(Connection connection, String sql) {
+    try {
+      return Jdbc.queryStrings(connection, "EXPLAIN " + sql);
+    } catch (SQLException error) {
+      return List.of("EXPLAIN failed: " + error.getMessage());
+    }
   }
 
   private static List<String> execute(Connection connection, String sql) {
