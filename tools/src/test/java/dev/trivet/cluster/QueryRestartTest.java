@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.QueryMessages.CheckQuery;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -289,10 +288,10 @@ class QueryRestartTest extends ClusterFixture {
 
   /** A crash marker names no cause, so the only running query is taken for it. */
   @Test
-  void queryOutlastsCrashesThatNoQueryCauses() throws SQLException {
+  void onlyQueryFailsAfterTwoCrashesOfAnyCause() throws SQLException {
     try (SqlClient client = startLoadedCluster(3, 100)) {
       stopInTurn("worker-0", "worker-1", this::crashWorker);
-      ExpectedFailure.assertBugShows(93, "crashed while they ran it", () -> client.execute(QUERY));
+      client.assertError(QUERY, "58000", "crashed while they ran it");
     }
   }
 

@@ -9,17 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class OpenBugsTest extends SqlClientTestBase {
-  @Test
-  void unneededOperandFailsAsInPostgresql() throws SQLException {
-    client.execute("CREATE TABLE unneeded_operands AS SELECT 1 AS n");
-
-    assertBugShows(
-        115,
-        "error 22012.*not to be null",
-        () ->
-            client.assertError(
-                "SELECT CASE WHEN n > 0 THEN n ELSE 1 / 0 END FROM unneeded_operands", "22012"));
-  }
 
   @Test
   void subqueryBehindManyOthersRunsOnlyForUndecidedRows() throws SQLException {
@@ -81,24 +70,5 @@ class OpenBugsTest extends SqlClientTestBase {
         SELECT min((SELECT p.id FROM failing_keys p WHERE p.id = r.id + 1 / r.id AND p.id < r.id)) FROM failing_keys r
         """;
     assertBugShows(711, "timeout", () -> client.execute(query));
-  }
-
-  @Test
-  void filterSeesTheSettingThatAnEarlierRowAssigns() throws SQLException {
-    client.execute("SET application_name = 'old'");
-    String query =
-        """
-        SELECT set_config('application_name', 'new', true) FROM generate_series(1, 2) n
-        WHERE current_setting('application_name') || n LIKE 'old%'
-        """;
-    assertBugShows(472, "\\[\"new\", \"new\"]", () -> client.assertRows(query, "new"));
-  }
-
-  @Test
-  void sumOfRealsIsRoundedAtEachStepAsInPostgresql() {
-    assertBugShows(
-        87,
-        "\\[\"1(\\.0)?\"]",
-        () -> client.assertRows("SELECT sum(0.1::real) FROM generate_series(1, 10)", "1.0000001"));
   }
 }

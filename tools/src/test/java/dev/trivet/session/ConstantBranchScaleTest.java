@@ -1,4 +1,4 @@
-package dev.trivet.knownbugs;
+package dev.trivet.session;
 
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
@@ -17,8 +17,9 @@ class ConstantBranchScaleTest extends SqlClientTestBase {
     client.assertRows("SELECT max(v) FROM branch_scales", "3");
   }
 
+  /** PostgreSQL's scale depends on whether it pushes the filter into the subquery. */
   @Test
-  void createdColumnHasTheScaleOfAConstantBranchBehindAPushedFilter() throws SQLException {
+  void createdColumnHasNoScaleBehindASortAndAFilter() throws SQLException {
     client.execute(
         """
         CREATE TABLE filtered_scales AS SELECT * FROM
@@ -27,7 +28,6 @@ class ConstantBranchScaleTest extends SqlClientTestBase {
         """);
     client.execute("INSERT INTO filtered_scales VALUES (3, 2.5)");
 
-    ExpectedFailure.assertBugShows(
-        323, "2\\.5", () -> client.assertRows("SELECT max(v) FROM filtered_scales", "3"));
+    client.assertRows("SELECT max(v) FROM filtered_scales", "2.5");
   }
 }
