@@ -1,5 +1,6 @@
 package dev.trivet.io;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -8,13 +9,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * The CPU time, I/O and memory of one operator on one node. Each thread has a current meter, which
  * disks, calls, spill files and memory reservations charge, so an operator measures nothing itself.
- * Any thread may read a meter.
+ * Any thread may read a meter. A thread's CPU time is added when it next suspends or ends.
  */
 public final class WorkMeter {
+  private static final ThreadLocal<ThreadState> STATES = ThreadLocal.withInitial(ThreadState::new);
+
+  private static final int SLOT_COUNT = 32;
+  private static final AtomicInteger NEXT_SLOT = new AtomicInteger();
+
   /** The meter of a thread that works for no operator. Nothing reads it. */
   public static final WorkMeter NONE = new WorkMeter();
-
-  private static final ThreadLocal<ThreadState> STATES = ThreadLocal.withInitial(ThreadState::new);
 
   /** Closing it restores the meter that was current before {@link #activate}. */
   public interface Activation extends AutoCloseable {
@@ -23,6 +27,7 @@ public final class WorkMeter {
   }
 
   private final WorkMeter total;
+  private final int slot = Math.floorMod(NEXT_SLOT.getAndIncrement(), SLOT_COUNT);
   private final LongAdder cpuNanos = new LongAdder();
   private final LongAdder readBytes = new LongAdder();
   private final LongAdder sentBytes = new LongAdder();
@@ -117,9 +122,41 @@ public final class WorkMeter {
     var _ = STATES.get().switchMeter(this);
   }
 
+  /**
+   * One thread's recent CPU time by meter, so that lanes do not share a cache line for each batch.
+   */
+  private static final class CpuBuffer {
+    private final @Nullable WorkMeter[] meters = new WorkMeter[SLOT_COUNT];
+    private final long[] pendingNanos = new long[SLOT_COUNT];
+
+    void addNanos(WorkMeter meter, long nanos) {
+      if (!meter.equals(meters[meter.slot])) {
+        flushSlot(meter.slot);
+        meters[meter.slot] = meter;
+      }
+      pendingNanos[meter.slot] += nanos;
+    }
+
+    void flushSlots() {
+      for (int slot = 0; slot < SLOT_COUNT; slot++) {
+        flushSlot(slot);
+      }
+    }
+
+    private void flushSlot(int slot) {
+      WorkMeter meter = meters[slot];
+      if (meter != null) {
+        meter.cpuNanos.add(pendingNanos[slot]);
+        pendingNanos[slot] = 0;
+        meters[slot] = null;
+      }
+    }
+  }
+
   private static final class ThreadState {
     private WorkMeter meter = NONE;
     private @Nullable CarrierClock clock;
+    private @Nullable CpuBuffer buffer;
     private long switchNanos;
 
     /** Charges the time since the last switch to the previous meter, and returns that meter. */
@@ -131,7 +168,11 @@ public final class WorkMeter {
         if (previous.equals(NONE)) {
           clock.skipInterval(nowNanos);
         } else {
-          previous.cpuNanos.add(clock.measureInterval(switchNanos, nowNanos));
+          buffer = buffer == null ? new CpuBuffer() : buffer;
+          buffer.addNanos(previous, clock.measureInterval(switchNanos, nowNanos));
+          if (next.equals(NONE)) {
+            buffer.flushSlots();
+          }
         }
         switchNanos = nowNanos;
         meter = next;

@@ -80,6 +80,7 @@ public final class QueryRecord {
         ChronoUnit.MICROS.between(Instant.EPOCH, startTime),
         getElapsedSeconds(),
         progress.getPlan().map(plan -> plan.prediction().seconds()).orElse(null),
+        getState() == State.FINISHED ? Double.valueOf(1) : progress.getDoneFraction().orElse(null),
         rowCount,
         text.substring(0, Math.min(maxTextLength, text.length())),
         ended == null ? null : ended.error());

@@ -2,7 +2,10 @@ package dev.trivet.session;
 
 import org.jspecify.annotations.Nullable;
 
-/** A {@link QueryRecord} at one time. {@code predictedSeconds} is null without a plan. */
+/**
+ * A {@link QueryRecord} at one time. {@code predictedSeconds} is null without a plan, and {@code
+ * doneFraction} until workers have reported progress.
+ */
 public record QueryStatus(
     long id,
     String coordinatorId,
@@ -12,6 +15,7 @@ public record QueryStatus(
     long startMicros,
     double elapsedSeconds,
     @Nullable Double predictedSeconds,
+    @Nullable Double doneFraction,
     long rowCount,
     String text,
     @Nullable String error) {}

@@ -1,6 +1,5 @@
 package dev.trivet.web;
 
-import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.Prediction.Segment;
@@ -32,7 +31,7 @@ record QueryDetail(
     List<List<Integer>> segmentInputs,
     Map<QueryProgress.Phase, Double> phaseSeconds,
     List<ResourceUsage> usages) {
-  static QueryDetail of(QueryRecord query, Membership membership) {
+  static QueryDetail of(QueryRecord query) {
     QueryProgress progress = query.getProgress();
     Optional<QueryProgress.Profile> profile = progress.getProfile();
     QueryStatistics statistics = profile.map(QueryProgress.Profile::statistics).orElse(null);
@@ -42,7 +41,7 @@ record QueryDetail(
         plan == null ? null : explainPlan(plan, statistics),
         plan == null ? List.of() : findInputs(plan),
         progress.getPhaseSeconds(),
-        statistics == null ? List.of() : ResourceUsage.summarizeAll(statistics, membership));
+        statistics == null ? List.of() : ResourceUsage.summarizeAll(statistics));
   }
 
   private static JsonNode explainPlan(OptimizedPlan plan, @Nullable QueryStatistics statistics) {

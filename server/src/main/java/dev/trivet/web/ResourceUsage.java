@@ -1,8 +1,5 @@
 package dev.trivet.web;
 
-import dev.trivet.coordinator.membership.Membership;
-import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.io.NodeRates;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.QueryStatistics;
 import java.util.HashMap;
@@ -19,41 +16,30 @@ record ResourceUsage(
     NETWORK,
     CPU;
 
-    /** A link without a throttle reports no busy time, so its bytes count at its measured rate. */
-    double getBusySeconds(FragmentStatistics fragment, NodeRates rates) {
+    double getBusySeconds(FragmentStatistics fragment) {
       return switch (this) {
         case DISK -> fragment.diskBusySeconds();
-        case NETWORK ->
-            Math.max(
-                fragment.networkBusySeconds(),
-                Math.max(fragment.networkSentBytes(), fragment.networkReceivedBytes())
-                    / rates.linkBytesPerSecond());
-        case CPU -> fragment.operatorCpuSeconds() / rates.coreCount();
+        case NETWORK -> fragment.networkBusySeconds();
+        case CPU -> fragment.cpuBusySeconds();
       };
     }
   }
 
-  /** Returns nothing if no fragment has finished on a worker. */
-  static List<ResourceUsage> summarizeAll(QueryStatistics statistics, Membership membership) {
+  /** Returns nothing if no worker has reported. */
+  static List<ResourceUsage> summarizeAll(QueryStatistics statistics) {
     return Stream.of(Resource.values())
-        .flatMap(resource -> summarizeResource(resource, statistics, membership).stream())
+        .flatMap(resource -> summarizeResource(resource, statistics).stream())
         .toList();
   }
 
   private static Optional<ResourceUsage> summarizeResource(
-      Resource resource, QueryStatistics statistics, Membership membership) {
+      Resource resource, QueryStatistics statistics) {
     Map<String, Double> secondsByNode = new HashMap<>();
-    for (WorkerStatus worker : membership.getWorkers()) {
-      for (QueryStatistics.FragmentRun run : statistics.fragments()) {
-        FragmentStatistics fragment = run.workers().get(worker.getNodeId());
-        if (fragment != null) {
-          // The rates are the present ones, which can be lower than those during the fragment.
-          secondsByNode.merge(
-              worker.getNodeId(),
-              Math.min(run.elapsedSeconds(), resource.getBusySeconds(fragment, worker.rates())),
-              Double::sum);
-        }
-      }
+    for (QueryStatistics.FragmentRun run : statistics.fragments()) {
+      run.workers()
+          .forEach(
+              (nodeId, fragment) ->
+                  secondsByNode.merge(nodeId, resource.getBusySeconds(fragment), Double::sum));
     }
     List<Double> sortedSeconds = secondsByNode.values().stream().sorted().toList();
     return secondsByNode.entrySet().stream()

@@ -62,7 +62,7 @@ final class Router implements HttpHandler {
             request ->
                 queries
                     .findLocalQuery(request.requester(), request.queryId())
-                    .map(query -> QueryDetail.of(query, sessions.getServices().membership()))
+                    .map(QueryDetail::of)
                     .orElse(null));
   }
 
@@ -120,7 +120,11 @@ final class Router implements HttpHandler {
     return switch (request) {
       case "GET /" -> Response.ofResource("index.html", "text/html");
       case "GET /page.css" -> Response.ofResource("page.css", "text/css");
-      case "GET /page.js", "GET /dom.js", "GET /workers.js", "GET /queries.js" ->
+      case "GET /page.js",
+          "GET /dom.js",
+          "GET /workers.js",
+          "GET /queries.js",
+          "GET /operators.js" ->
           Response.ofResource(request.substring("GET /".length()), "text/javascript");
       case "GET /api/nodes" -> Response.ofJson(WorkerSample.sampleAll(sessions.getServices()));
 

@@ -1,6 +1,7 @@
 // Renders the list of queries and the panel of the selected one.
 
 import { createElement } from "./dom.js";
+import { formatCount, renderOperators } from "./operators.js";
 
 const RESOURCE_NAMES = { DISK: "disk", NETWORK: "network", CPU: "CPU" };
 
@@ -10,22 +11,20 @@ export const isActive = (query) => query.state === "running" || query.state === 
 /** A restarted coordinator reuses ids, so the start time is part of a query's identity. */
 export const getQueryKey = (query) => `${query.id}-${query.startMicros}`;
 
-/** Progress is the elapsed share of the predicted time, and indeterminate beyond it. */
-function renderProgress(query) {
-  if (query.state !== "running") return null;
-  const fraction = query.elapsedSeconds / query.predictedSeconds;
-  return createElement("progress", fraction < 1 ? { value: fraction } : {});
+/** Progress is indeterminate for a load, and until the workers' first reports. */
+function renderProgress({ state, doneFraction }) {
+  if (state !== "running") return null;
+  return createElement("progress", doneFraction === null ? {} : { value: doneFraction });
 }
 
 export function renderQueryRow(query, selectedKey) {
   const key = getQueryKey(query);
   return createElement("tr", { id: `query-${key}`, className: key === selectedKey ? "selected" : "" },
-    createElement("td", {}, createElement("a", { href: `#${key}` }, query.id)),
-    createElement("td", {}, query.user),
+    createElement("td", { className: "sql" }, createElement("a", { href: `#${key}` }, query.text)),
     createElement("td", { className: query.state }, query.state, renderProgress(query)),
     createElement("td", {}, formatSeconds(query.elapsedSeconds)),
-    createElement("td", {}, query.rowCount.toLocaleString()),
-    createElement("td", { className: "sql" }, query.text));
+    createElement("td", {}, `${formatCount(query.rowCount)} ${query.rowCount === 1 ? "row" : "rows"}`),
+    createElement("td", { className: "muted", title: query.user }, query.user));
 }
 
 /** A segment that several others read is expanded only at its first use. */
@@ -38,7 +37,7 @@ function renderSegment(detail, index, visited) {
   const predicted = ["disk", "network", "cpu"]
     .map((resource) => `${resource} ${formatSeconds(segment[`predicted_${resource}_seconds`])}`);
   const outcome = detail.status.state === "finished" ? "Finished." : "Not finished.";
-  const measured = segment.attempt_count
+  const measured = segment.is_committed
     ? `Measured: fragment ${segment.fragment_id} took ${formatSeconds(segment.fragment_seconds)}, attempt ${segment.attempt_count}.`
     : outcome;
   return createElement("li", {},
@@ -61,7 +60,7 @@ function renderUsages({ status, usages }) {
   const createRow = (tag, ...cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   return createElement("div", { id: "usages" },
     createElement("h3", {}, `Bottleneck: ${RESOURCE_NAMES[bottleneck.resource]} on ${bottleneck.busiestNodeId} `,
-      status.state === "finished" ? null : createElement("small", {}, "in the fragments that have finished")),
+      status.state === "finished" ? null : createElement("small", {}, isActive(status) ? "so far" : "until it ended")),
     createElement("table", {},
       createRow("th", "Measured busy time", "Median worker", "Busiest worker"),
       ...usages.map((usage) => createRow("td", RESOURCE_NAMES[usage.resource], formatSeconds(usage.medianSeconds),
@@ -75,15 +74,18 @@ export function renderDetail(detail) {
   const { status, plan } = detail;
   const key = getQueryKey(status);
   const predicted = plan ? `, predicted ${formatSeconds(plan.predicted_seconds)}` : "";
+  const progress = status.state === "finished" || status.doneFraction === null
+    ? "" : `, ${Math.floor(100 * status.doneFraction)}% done`;
   const error = isActive(status) ? detail.cancelError : status.error;
   return [
     isActive(status) && createElement("button", { id: `cancel-${key}`, value: key }, `Cancel query ${status.id}`),
     createElement("h2", {}, `Query ${status.id} `, createElement("small", {},
-      `of ${status.user} on ${status.coordinatorId}, ${status.state}, ${formatSeconds(status.elapsedSeconds)}${predicted}`)),
+      `of ${status.user} on ${status.coordinatorId}, ${status.state}, ${formatSeconds(status.elapsedSeconds)}${predicted}${progress}`)),
     createElement("pre", { id: "query-text" }, status.text),
     error && createElement("p", { className: "error" }, error),
     plan && renderPhases(detail.phaseSeconds),
     detail.usages?.length && renderUsages(detail),
+    plan?.operators?.length && renderOperators(plan.operators),
     plan?.segments.length && createElement("ul", { id: "plan", className: "tree" },
       renderSegment(detail, plan.segments.length - 1, new Set())),
   ].filter(Boolean);

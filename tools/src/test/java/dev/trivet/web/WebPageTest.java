@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clicks and keys on the page of coordinator-0. Screenshots are saved in target/screenshots. */
 @Tag("external")
@@ -128,10 +130,41 @@ class WebPageTest {
     browser.waitForText(PANEL, "Segment 1");
     assertThat(browser.getText(PANEL))
         .contains("Bottleneck: network on worker-1")
+        .containsPattern("Costliest operator: (Repartition|Broadcast)")
         .containsPattern("network\\s+[\\d.]+ s\\s+[1-9][\\d.]+ s on worker-1")
         .containsPattern("disk\\s+[\\d.]+ s\\s+[\\d.]+ s on worker")
         .containsPattern("CPU\\s+[\\d.]+ s\\s+[\\d.]+ s on worker")
         .containsPattern("Planning [\\d.]+ s, queued [\\d.]+ s, execution [1-9]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1280, 1440})
+  void showsTheProfileOfARunningAndThenCanceledQuery(int windowWidth)
+      throws SQLException, IOException {
+    openPage(windowWidth);
+    String label = "profiled" + windowWidth;
+    SqlClient client = connectTo(1);
+    client.execute(
+        "CREATE TABLE %s AS SELECT i AS id FROM generate_series(1, 100000) i".formatted(label));
+    String sql =
+        "SELECT '%1$s', max(md5((a.id + b.id)::text)) FROM %1$s a, %1$s b".formatted(label);
+    CompletableFuture<?> failure =
+        CompletableFuture.runAsync(
+            () -> client.assertError(sql, "57014"), Thread::startVirtualThread);
+    selectQuery(label);
+    browser.waitForText(PANEL, "(?s)running, .* \\d% done.*Costliest operator: Project md5");
+    browser.clickElement(CANCEL_BUTTON);
+    Futures.await(failure, REPLY_TIMEOUT);
+    browser.waitForText(PANEL, "canceled");
+    browser.saveScreenshot(Path.of("target", "screenshots", label + ".png"));
+    assertThat(browser.getText("//tr[@class='costliest']")).containsPattern("Project md5.*10.0G");
+    assertThat(browser.getText(PANEL)).contains("Not finished.");
+    String isUnclipped =
+        "element.scrollWidth <= element.clientWidth && element.scrollHeight <= element.clientHeight";
+    for (String path :
+        List.of("//*[@id='operators']", getRowPath(label), getRowPath(label) + "//a")) {
+      assertThat(browser.evaluateExpression(path, isUnclipped).asBoolean()).as(path).isTrue();
+    }
   }
 
   @Test
