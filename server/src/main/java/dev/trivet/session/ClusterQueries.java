@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists and cancels the queries of all coordinators. Each keeps the records of its own. */
@@ -26,6 +28,8 @@ public final class ClusterQueries {
   record ListQueries(Requester requester, int maxTextLength)
       implements Request<List<QueryStatus>> {}
 
+  record ListOperators(Requester requester) implements Request<List<QueryOperators>> {}
+
   record CancelQuery(Requester requester, long queryId) implements Request<Boolean> {}
 
   private final Services services;
@@ -35,6 +39,7 @@ public final class ClusterQueries {
     this.services = services;
     this.log = log;
     services.transport().register(ListQueries.class, this::listLocalQueries);
+    services.transport().register(ListOperators.class, this::listLocalOperators);
     services.transport().register(CancelQuery.class, this::cancelLocalQuery);
   }
 
@@ -45,13 +50,8 @@ public final class ClusterQueries {
 
   /** Also calls {@code onSilence}, on any thread, with each coordinator that does not answer. */
   public List<QueryStatus> listQueries(User user, int maxTextLength, Consumer<String> onSilence) {
-    ListQueries request = new ListQueries(Requester.of(user), maxTextLength);
-    List<CompletableFuture<List<QueryStatus>>> replies =
-        services.coordinators().stream()
-            .map(address -> requestList(address.nodeId(), request, onSilence))
-            .toList();
-    return Futures.awaitAll(replies).stream()
-        .flatMap(List::stream)
+    return requestLists(
+            new ListQueries(Requester.of(user), maxTextLength), this::listLocalQueries, onSilence)
         .sorted(Comparator.comparingLong(QueryStatus::startMicros))
         .toList();
   }
@@ -74,11 +74,26 @@ public final class ClusterQueries {
         .findAny();
   }
 
-  private CompletableFuture<List<QueryStatus>> requestList(
-      String nodeId, ListQueries request, Consumer<String> onSilence) {
-    if (nodeId.equals(services.transport().getNodeId())) {
-      return CompletableFuture.completedFuture(listLocalQueries(request));
-    }
+  /** Returns the profiles that the coordinators which answer in time have kept. */
+  Stream<QueryOperators> listOperators(User user) {
+    return requestLists(new ListOperators(Requester.of(user)), this::listLocalOperators, _ -> {});
+  }
+
+  private <T, Q extends Request<List<T>>> Stream<T> requestLists(
+      Q request, Function<Q, List<T>> localHandler, Consumer<String> onSilence) {
+    List<CompletableFuture<List<T>>> replies =
+        services.coordinators().stream()
+            .map(
+                address ->
+                    address.nodeId().equals(services.transport().getNodeId())
+                        ? CompletableFuture.completedFuture(localHandler.apply(request))
+                        : requestList(address.nodeId(), request, onSilence))
+            .toList();
+    return Futures.awaitAll(replies).stream().flatMap(List::stream);
+  }
+
+  private <T> CompletableFuture<List<T>> requestList(
+      String nodeId, Request<List<T>> request, Consumer<String> onSilence) {
     return services
         .transport()
         .call(nodeId, request)
@@ -91,10 +106,17 @@ public final class ClusterQueries {
   }
 
   private List<QueryStatus> listLocalQueries(ListQueries request) {
-    return log.getRecords().stream()
-        .filter(query -> query.isVisibleTo(request.requester()))
+    return streamVisibleQueries(request.requester())
         .map(query -> query.getStatus(request.maxTextLength()))
         .toList();
+  }
+
+  private List<QueryOperators> listLocalOperators(ListOperators request) {
+    return streamVisibleQueries(request.requester()).map(QueryOperators::of).toList();
+  }
+
+  private Stream<QueryRecord> streamVisibleQueries(Requester requester) {
+    return log.getRecords().stream().filter(query -> query.isVisibleTo(requester));
   }
 
   private boolean cancelLocalQuery(CancelQuery request) {

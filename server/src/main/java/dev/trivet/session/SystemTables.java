@@ -89,6 +89,12 @@ record SystemTables(StatementContext context) implements CatalogSource {
               .listQueries(user, QueryRecord.MAX_TEXT_LENGTH)
               .stream()
               .map(SystemTables::describeQuery);
+      case "query_operators" ->
+          session
+              .manager()
+              .getClusterQueries()
+              .listOperators(user)
+              .flatMap(QueryOperators::streamRows);
       case "loads" -> streamVisibleLoads().map(SystemTables::describeLoad);
       case "tables" ->
           getSnapshot().getTables().stream()
@@ -203,7 +209,8 @@ record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("row_count", query.rowCount())
         .setValue("query", query.text())
         .setValue("error", query.error())
-        .setValue("coordinator_id", query.coordinatorId());
+        .setValue("coordinator_id", query.coordinatorId())
+        .setValue("progress", query.doneFraction());
   }
 
   private static CatalogRow describeLoad(LoadRecord load) {

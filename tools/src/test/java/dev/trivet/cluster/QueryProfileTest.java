@@ -8,6 +8,7 @@ import dev.trivet.optimizer.explain.Explain;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.session.QueryRecord;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -122,6 +123,19 @@ class QueryProfileTest {
   }
 
   @Test
+  void hidesTheOperatorsOfAnotherUsersQueries() throws SQLException {
+    client.execute("CREATE USER analyst PASSWORD 'x'; SELECT max(id + 1) FROM facts");
+    String sql = "SELECT count(*) > 0 FROM system.query_operators";
+    client.assertRows(sql, "t");
+    try (SqlClient analyst =
+        new SqlClient(
+            DriverManager.getConnection(
+                cluster.getJdbcUrl().replaceFirst("\\?.*", ""), "analyst", "x"))) {
+      analyst.assertRows(sql, "f");
+    }
+  }
+
+  @Test
   void profilesARunningQueryAcrossARestartAndAfterItsCancellation() {
     CompletableFuture<Void> end =
         CompletableFuture.runAsync(
@@ -145,6 +159,10 @@ class QueryProfileTest {
     assertThat(plan.required("discarded_cpu_seconds").asDouble()).isPositive();
     assertThat(sumValues(plan, "Broadcast", "row_count")).isEqualTo(2.0 * FACT_ROW_COUNT);
     assertThat(query.getProgress().getDoneFraction().orElseThrow()).isStrictlyBetween(0.0, 0.05);
+    client.assertRows(
+        "SELECT state, progress < 0.05, left(description, 11) FROM system.queries JOIN system.query_operators USING (query_id) WHERE is_costliest AND query_id = "
+            + query.getId(),
+        "canceled|t|Project md5");
   }
 
   private static void waitForRows(QueryRecord query, String operatorPrefix, int attemptCount) {
