@@ -49,6 +49,9 @@ The wrong guess was that the clock would dominate. A `LongAdder` adds cells only
 compare-and-set, so the lanes probably kept sharing one cache line. The rest is the row count, which
 replanning already needed. The cost is per batch and node, so faster kernels raise its share.
 
+One activation and its end take 85 ns in a loop. Under the compiler directives of a shared host they took
+122 to 154 ns, and 96 to 107 ns once those admitted `WorkMeter` and `CarrierClock` to C2.
+
 A synthetic report with q02's 43 operators is 2.1 kB. Decoding and combining 240 of them takes 5 ms, once
 for each fragment and once every 1.9 s of a running query. No cluster of 240 workers was run.
 
