@@ -7,8 +7,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -24,6 +27,13 @@ public final class CpuScheduler {
 
   /** An outranked group gets one slice after this many polls, or about 2% of a carrier. */
   private static final int DEFAULT_POLLS_PER_SLICE = 100;
+
+  private static final double LOAD_SHARE =
+      (double) ServiceClass.LOAD.getWeight()
+          / (ServiceClass.LOAD.getWeight() + ServiceClass.RANKED.getWeight());
+
+  /** The most waiting time for which loads get their share later. It bounds a burst to 29 ms. */
+  private static final long MAX_LOAD_CREDIT_NANOS = 100_000_000;
 
   /** The threads of one fragment attempt. Each joins at its first {@link #checkpoint}. */
   public final class Group implements AutoCloseable {
@@ -73,18 +83,26 @@ public final class CpuScheduler {
 
   private final int carrierCount;
   private final int pollsPerSlice;
+  private final LongSupplier nanoTime;
+  private final LongConsumer parkNanos;
   private final List<Group> groups = new CopyOnWriteArrayList<>();
 
   /** Fair, so that the deferred threads poll in turn. */
   private final Semaphore pollPermit = new Semaphore(1, true);
 
+  /** The time by which the steps of loads so far amount to their share. */
+  private final AtomicLong nextLoadStepNanos;
+
   public CpuScheduler(int carrierCount) {
-    this(carrierCount, DEFAULT_POLLS_PER_SLICE);
+    this(carrierCount, DEFAULT_POLLS_PER_SLICE, System::nanoTime, LockSupport::parkNanos);
   }
 
-  CpuScheduler(int carrierCount, int pollsPerSlice) {
+  CpuScheduler(int carrierCount, int pollsPerSlice, LongSupplier nanoTime, LongConsumer parkNanos) {
     this.carrierCount = carrierCount;
     this.pollsPerSlice = pollsPerSlice;
+    this.nanoTime = nanoTime;
+    this.parkNanos = parkNanos;
+    nextLoadStepNanos = new AtomicLong(nanoTime.getAsLong());
   }
 
   /** Returns a group that has the current priority of {@code account}. */
@@ -95,19 +113,25 @@ public final class CpuScheduler {
   }
 
   /**
-   * Leaves the carrier to runnable queries after a background step that began at {@code
-   * startNanos}, a {@link System#nanoTime}, until the step has had no more than its class's share.
+   * Leaves the carrier to runnable queries after a step of a load that took {@code stepNanos},
+   * until all loads together have had no more than their share of the carriers.
+   *
+   * <p>A pause can last much longer than requested, because it ends only when a query releases the
+   * carrier. The excess is credited to later steps, which then run without a pause.
    */
-  public void deferToQueries(ServiceClass serviceClass, long startNanos) {
-    long nowNanos = System.nanoTime();
+  public void deferToQueries(long stepNanos) {
+    long nowNanos = nanoTime.getAsLong();
+    long earliestNanos = nowNanos - stepNanos - MAX_LOAD_CREDIT_NANOS;
+    long costNanos = (long) (stepNanos / (LOAD_SHARE * carrierCount));
+    // A step that delayed no query is not charged, and leaves no credit.
+    boolean isContended = areCarriersFull(_ -> true);
     long endNanos =
-        nowNanos
-            + (nowNanos - startNanos) * ServiceClass.RANKED.getWeight() / serviceClass.getWeight();
-    if (TimeSlice.countQueuedThreads() > 0) {
-      LockSupport.parkNanos(1);
+        nextLoadStepNanos.updateAndGet(
+            nanos -> isContended ? Math.max(nanos, earliestNanos) + costNanos : nowNanos);
+    if (endNanos >= nowNanos && TimeSlice.countQueuedThreads() > 0) {
+      parkNanos.accept(1);
     }
-    BooleanSupplier mustDefer =
-        () -> System.nanoTime() - endNanos < 0 && areCarriersFull(_ -> true);
+    BooleanSupplier mustDefer = () -> nanoTime.getAsLong() < endNanos && areCarriersFull(_ -> true);
     while (mustDefer.getAsBoolean()) {
       pauseIf(mustDefer);
     }
@@ -121,7 +145,7 @@ public final class CpuScheduler {
       throw Futures.restoreInterrupt(e);
     }
     if (condition.getAsBoolean()) {
-      LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+      parkNanos.accept(POLL_INTERVAL_NANOS);
     }
     pollPermit.release();
   }

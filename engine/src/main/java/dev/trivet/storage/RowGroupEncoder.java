@@ -17,7 +17,6 @@ import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.columnar.encoding.RadixSorter;
 import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Priority.ServiceClass;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -62,7 +61,7 @@ final class RowGroupEncoder {
       chunks.add(encodeColumn(column));
       chunkBytes.add(data.toByteArray());
       Futures.checkInterrupted();
-      cpu.deferToQueries(ServiceClass.LOAD, stepStartNanos);
+      cpu.deferToQueries(System.nanoTime() - stepStartNanos);
       stepStartNanos = System.nanoTime();
     }
     ByteOutput indexEntry = new ByteOutput();

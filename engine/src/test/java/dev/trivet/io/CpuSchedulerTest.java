@@ -7,12 +7,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CpuSchedulerTest {
   private static final long BUSY_NANOS = 50_000_000;
 
-  private CpuScheduler cpu = new CpuScheduler(1, Integer.MAX_VALUE);
+  private CpuScheduler cpu =
+      new CpuScheduler(1, Integer.MAX_VALUE, System::nanoTime, LockSupport::parkNanos);
   private final List<String> events = new CopyOnWriteArrayList<>();
 
   @Test
@@ -68,6 +73,39 @@ class CpuSchedulerTest {
         });
 
     assertThat(Futures.await(secondEnded, Duration.ofSeconds(30))).isTrue();
+  }
+
+  /** On the simulated clock, each pause lasts 20 ms, as it does beside a CPU-bound query. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 1_000_000, 50_000_000})
+  void aLoadGetsItsShareWithStepsOfAnyLength(long stepNanos) {
+    AtomicLong nowNanos = simulateCpuBoundQuery();
+    long loadNanos = 0;
+    for (; loadNanos < 1_000_000_000; loadNanos += stepNanos) {
+      nowNanos.addAndGet(stepNanos);
+      cpu.deferToQueries(stepNanos);
+    }
+    assertThat((double) loadNanos / nowNanos.get()).isBetween(0.21, 0.23);
+  }
+
+  @Test
+  void theCreditOfALoadIsBounded() {
+    AtomicLong nowNanos = simulateCpuBoundQuery();
+    long stepEndNanos = nowNanos.addAndGet(Duration.ofHours(1).toNanos());
+    int stepCount = 0;
+    for (; nowNanos.get() == stepEndNanos; stepCount++) {
+      stepEndNanos = nowNanos.addAndGet(1_000_000);
+      cpu.deferToQueries(1_000_000);
+    }
+    assertThat(stepCount).as("steps of 1 ms before the first pause").isEqualTo(29);
+  }
+
+  /** Registers the calling thread as a runnable query, and returns the scheduler's clock. */
+  private AtomicLong simulateCpuBoundQuery() {
+    AtomicLong nowNanos = new AtomicLong();
+    cpu = new CpuScheduler(1, 1, nowNanos::get, _ -> nowNanos.addAndGet(20_000_000));
+    openGroup(1).checkpoint();
+    return nowNanos;
   }
 
   @Test
