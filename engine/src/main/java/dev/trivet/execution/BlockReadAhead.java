@@ -3,6 +3,7 @@ package dev.trivet.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.io.IoAccount;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +17,10 @@ final class BlockReadAhead {
   private final TemporarySpace space;
   private final SpillBuffers.Buffer buffer;
   private final Map<Integer, CompletableFuture<byte[]>> requested = new HashMap<>();
+
+  /** Blocks that were resident at their turn. A reference to one would defeat its eviction. */
+  private final BitSet skippedIndexes = new BitSet();
+
   private long requestedBytes;
   private int nextIndex;
 
@@ -34,17 +39,23 @@ final class BlockReadAhead {
   /** Returns whether block {@code index} continues this pass. */
   boolean expectsBlock(int index) {
     return requested.containsKey(index)
+        || skippedIndexes.get(index)
         || (index >= nextIndex && index <= nextIndex + MAX_SKIPPED_BLOCK_COUNT);
   }
 
   boolean isFinished() {
-    return requested.isEmpty() && nextIndex >= store.getBlockCount();
+    return requested.isEmpty() && skippedIndexes.isEmpty() && nextIndex >= store.getBlockCount();
   }
 
   /** Returns a block for which {@link #expectsBlock} holds. */
   CompletableFuture<byte[]> takeBlock(int index, IoAccount account) {
     while (nextIndex <= index) {
       requestBlock(account);
+    }
+    if (skippedIndexes.get(index)) {
+      skippedIndexes.clear(index);
+      requestRuns(account);
+      return store.readBlock(index, account);
     }
     requestedBytes -= store.getDiskBytes(index);
     requestRuns(account);
@@ -75,7 +86,11 @@ final class BlockReadAhead {
   }
 
   private void requestBlock(IoAccount account) {
-    requested.put(nextIndex, store.readBlock(nextIndex, account));
+    if (store.getDiskBytes(nextIndex) == 0) {
+      skippedIndexes.set(nextIndex);
+    } else {
+      requested.put(nextIndex, store.readBlock(nextIndex, account));
+    }
     requestedBytes += store.getDiskBytes(nextIndex++);
   }
 }

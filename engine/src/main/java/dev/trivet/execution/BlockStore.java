@@ -9,7 +9,9 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.storage.Checksums;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,12 @@ public final class BlockStore implements AutoCloseable {
 
   private record FileBlock(TemporarySpace.File file, long position, int length, int checksum)
       implements Block {
+    /** Returns the block that the next append of {@code data} to {@code file} writes. */
+    static FileBlock createAtEnd(TemporarySpace.File file, byte[] data) {
+      return new FileBlock(
+          file, file.contents().getSize(), data.length, Checksums.compute(data, 0, data.length));
+    }
+
     CompletableFuture<byte[]> readAsync(IoAccount account) {
       return Futures.mapCancelably(
           file.contents().readAsync(position, length, account), this::verifyBytes);
@@ -63,6 +71,10 @@ public final class BlockStore implements AutoCloseable {
   /** The indexes of the blocks of the next run, which are resident until it is complete. */
   private final Queue<Integer> unwrittenIndexes = new ArrayDeque<>();
 
+  /** The indexes of the blocks that {@link #memory} holds, except those that are being evicted. */
+  private final Queue<Integer> evictableIndexes = new ArrayDeque<>();
+
+  private final List<TemporarySpace.File> evictionFiles = new ArrayList<>();
   private final List<BlockReadAhead> openedPasses = new ArrayList<>();
   private final List<BlockReadAhead> detectedPasses = new ArrayList<>();
   private SpillBuffers.@Nullable Buffer writeBuffer;
@@ -106,6 +118,36 @@ public final class BlockStore implements AutoCloseable {
     SpillBuffers.Buffer buffer = writeBuffer;
     writeBuffer = null;
     return buffer == null ? written : written.whenComplete((_, _) -> buffer.close());
+  }
+
+  /**
+   * Moves at least {@code minBytes} of resident blocks to disk, or all of them, and returns whether
+   * that released memory. It writes a file of its own, and keeps the blocks if a write fails, so
+   * that an eviction never fails the store's reader.
+   */
+  public boolean tryEvictBlocks(long minBytes, IoAccount account) {
+    Map<Integer, FileBlock> copies = new HashMap<>();
+    try {
+      Futures.await(copyBlocksToFile(minBytes, account, copies));
+    } catch (TrivetException _) {
+      synchronized (this) {
+        if (Thread.currentThread().isInterrupted()) {
+          evictableIndexes.addAll(copies.keySet());
+        } else {
+          evictableIndexes.clear(); // Otherwise each refused reservation would repeat the failure.
+        }
+      }
+      Futures.checkInterrupted();
+      return false;
+    }
+    synchronized (this) {
+      if (!closed) {
+        copies.forEach(blocks::set);
+        memory.resize(
+            memory.getBytes() - copies.values().stream().mapToLong(FileBlock::length).sum());
+      }
+    }
+    return !copies.isEmpty();
   }
 
   public synchronized int getBlockCount() {
@@ -178,6 +220,7 @@ public final class BlockStore implements AutoCloseable {
       blocks.clear();
       memory.close();
       space.releaseBytes(fileBytes);
+      evictionFiles.forEach(space::deleteFile);
       for (TemporarySpace.File file : files) {
         space.deleteFile(file);
       }
@@ -189,6 +232,7 @@ public final class BlockStore implements AutoCloseable {
     totalBytes += block.length;
     long residentBytes = memory.getBytes() + block.length;
     if (residentBytes <= totalBytes * residentFraction && memory.tryResize(residentBytes)) {
+      evictableIndexes.add(blocks.size());
       blocks.add(new ResidentBlock(block));
       return;
     }
@@ -203,6 +247,25 @@ public final class BlockStore implements AutoCloseable {
     if (unwrittenBytes >= Math.min(space.buffers.getRequestBytes(), writeLimitBytes * 2 / 3)) {
       writeRun();
     }
+  }
+
+  /** Starts with the oldest blocks, which a reader may have passed. Adds each to {@code copies}. */
+  private synchronized CompletableFuture<Void> copyBlocksToFile(
+      long minBytes, IoAccount account, Map<Integer, FileBlock> copies) {
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    if (!closed && !evictableIndexes.isEmpty()) {
+      TemporarySpace.File file =
+          space.createFile(space.chooseDisk(diskBytes, Math.min(minBytes, memory.getBytes())));
+      evictionFiles.add(file);
+      while (file.contents().getSize() < minBytes && !evictableIndexes.isEmpty()) {
+        byte[] data = ((ResidentBlock) blocks.get(evictableIndexes.element())).data;
+        space.reserveBytes(data.length);
+        fileBytes += data.length;
+        copies.put(evictableIndexes.remove(), FileBlock.createAtEnd(file, data));
+        writes.add(file.contents().appendAsync(data, 0, data.length, account));
+      }
+    }
+    return Futures.combineAll(writes);
   }
 
   private synchronized @Nullable PendingWrite pollExcessWrite() {
@@ -231,12 +294,10 @@ public final class BlockStore implements AutoCloseable {
 
   private void writeBlock(int index, TemporarySpace.File file) {
     byte[] data = ((ResidentBlock) blocks.get(index)).data;
-    long position = file.contents().getSize();
+    blocks.set(index, FileBlock.createAtEnd(file, data));
     CompletableFuture<Void> write =
         file.contents().appendAsync(data, 0, data.length, requireNonNull(writeAccount));
     pendingWrites.add(new PendingWrite(write, data.length));
-    blocks.set(
-        index, new FileBlock(file, position, data.length, Checksums.compute(data, 0, data.length)));
     unwrittenBytes -= data.length;
     pendingBytes += data.length;
   }

@@ -16,8 +16,17 @@ import org.jspecify.annotations.Nullable;
  * <p>{@link MemoryReservation#tryResize} stops short of the limit. The headroom is for the working
  * sets that operators need in order to spill, so an operator that came first cannot starve one that
  * comes later.
+ *
+ * <p>Before an operator of a grant has to spill, the pool evicts the cache, then lends headroom if
+ * the grant is small, and then asks the grant's {@link QueryReclaimer}.
  */
 public final class MemoryPool {
+  /** Takes memory from other queries for one grant. */
+  public interface QueryReclaimer {
+    /** May block. Returns whether a reservation that lacks {@code missingBytes} should retry. */
+    boolean tryReclaimBytes(long missingBytes);
+  }
+
   /** Background work does not wait for queries that together hold at most this part of the pool. */
   public static final double MIN_AWAITED_FRACTION = 1.0 / 8;
 
@@ -41,6 +50,7 @@ public final class MemoryPool {
   private final MemoryPool root;
   private final long spillableLimitBytes;
   private final long limitBytes;
+  private final QueryReclaimer queryReclaimer;
   private volatile @Nullable LongConsumer reclaimer;
 
   // Guarded by root.
@@ -48,14 +58,19 @@ public final class MemoryPool {
   private long peakBytes;
   private long grantedBytes;
 
+  /** The headroom that the spillable operators of small grants hold. Guarded by root. */
+  private long borrowedBytes;
+
   public MemoryPool(long limitBytes) {
     this.root = this;
     this.limitBytes = limitBytes;
     this.spillableLimitBytes = getSpillableBytes(limitBytes);
+    this.queryReclaimer = _ -> false;
   }
 
-  private MemoryPool(MemoryPool root, long grantBytes) {
+  private MemoryPool(MemoryPool root, long grantBytes, QueryReclaimer queryReclaimer) {
     this.root = root;
+    this.queryReclaimer = queryReclaimer;
     this.limitBytes = root.limitBytes;
     this.spillableLimitBytes = grantBytes;
   }
@@ -67,7 +82,11 @@ public final class MemoryPool {
 
   /** Returns a pool within this one whose operators spill once they hold {@code grantBytes}. */
   public MemoryPool createGrant(long grantBytes) {
-    return new MemoryPool(root, grantBytes);
+    return createGrant(grantBytes, _ -> false);
+  }
+
+  public MemoryPool createGrant(long grantBytes, QueryReclaimer queryReclaimer) {
+    return new MemoryPool(root, grantBytes, queryReclaimer);
   }
 
   /**
@@ -146,6 +165,7 @@ public final class MemoryPool {
       root.addBytes(-usedBytes);
       root.grantedBytes -= usedBytes;
       usedBytes = 0;
+      setBorrowedBytes(0);
     }
   }
 
@@ -156,6 +176,11 @@ public final class MemoryPool {
 
   private long getSmallQueryBytes() {
     return isGrant() ? (long) (limitBytes * SMALL_QUERY_FRACTION) : 0;
+  }
+
+  private void setBorrowedBytes(long newBytes) {
+    root.borrowedBytes += newBytes - borrowedBytes;
+    borrowedBytes = newBytes;
   }
 
   private void addBytes(long deltaBytes) {
@@ -170,8 +195,7 @@ public final class MemoryPool {
     @Override
     public boolean tryResize(long newBytes) {
       long oldBytes = bytes;
-      if (!resizeWithin(
-          newBytes, spillableLimitBytes, root.spillableLimitBytes - root.awaitedBytes.get())) {
+      if (!tryResizeSpillable(newBytes)) {
         return false;
       }
       if (newBytes / HEAP_CHECK_BYTES <= oldBytes / HEAP_CHECK_BYTES
@@ -207,7 +231,9 @@ public final class MemoryPool {
               "out of memory: an operator needs %d bytes, and %d of memory_bytes = %d are in use"
                   .formatted(newBytes, root.getUsedBytes(), limitBytes));
         }
-        Clock.getSystemClock().sleep(POLL_INTERVAL);
+        if (!queryReclaimer.tryReclaimBytes(newBytes - bytes)) {
+          Clock.getSystemClock().sleep(POLL_INTERVAL);
+        }
       }
     }
 
@@ -221,14 +247,45 @@ public final class MemoryPool {
       resize(0);
     }
 
+    private boolean tryResizeSpillable(long newBytes) {
+      long missingBytes;
+      do {
+        long rootBytes = root.spillableLimitBytes - root.awaitedBytes.get();
+        missingBytes = applyAfterCacheEviction(newBytes, spillableLimitBytes, rootBytes);
+        if (missingBytes == 0 || tryBorrowHeadroom(newBytes)) {
+          return true;
+        }
+      } while (missingBytes > 0 && queryReclaimer.tryReclaimBytes(missingBytes));
+      return false;
+    }
+
+    /** Bounded for each grant and for all together, because working sets need the rest. */
+    private boolean tryBorrowHeadroom(long newBytes) {
+      long smallBytes = getSmallQueryBytes();
+      synchronized (root) {
+        long deltaBytes = newBytes - bytes;
+        if (usedBytes + deltaBytes > smallBytes
+            || root.borrowedBytes + deltaBytes > 2 * smallBytes
+            || apply(newBytes, spillableLimitBytes, limitBytes - smallBytes) != 0) {
+          return false;
+        }
+        setBorrowedBytes(borrowedBytes + deltaBytes);
+        return true;
+      }
+    }
+
     private boolean resizeWithin(long newBytes, long grantBytes, long rootBytes) {
+      return applyAfterCacheEviction(newBytes, grantBytes, rootBytes) == 0;
+    }
+
+    private long applyAfterCacheEviction(long newBytes, long grantBytes, long rootBytes) {
       long missingBytes = apply(newBytes, grantBytes, rootBytes);
       LongConsumer cache = root.reclaimer;
       if (missingBytes > 0 && cache != null) {
         cache.accept(missingBytes);
         missingBytes = apply(newBytes, grantBytes, rootBytes);
       }
-      return missingBytes == 0;
+      return missingBytes;
     }
 
     /** Returns 0 on success, the bytes that the root pool lacks, or -1 if the grant is used up. */
@@ -246,6 +303,7 @@ public final class MemoryPool {
         if (isGrant) {
           addBytes(deltaBytes);
           root.grantedBytes += deltaBytes;
+          setBorrowedBytes(Math.clamp(usedBytes, 0, borrowedBytes));
         }
         meter.addMemoryBytes(deltaBytes);
         bytes = newBytes;

@@ -76,7 +76,7 @@ final class FragmentAttempt implements FragmentInputs {
     account = query.createAccount(request.attemptId(), request.priority());
     var retainedTables = query.retainedTables.takeTables(request.attemptId());
     checkpoints = spec == null ? null : new AttemptCheckpoints(this, spec, retainedTables);
-    grant = worker.memoryPool.createGrant(request.options().getGrantBytes());
+    grant = worker.createGrant(query, request.options().getGrantBytes(), account);
     monitoring = new AttemptMonitoring(worker, analysis, account, grant);
     exchanges =
         worker.exchanges.open(

@@ -12,6 +12,7 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.MessageWatch;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.Reply;
@@ -133,6 +134,12 @@ public final class FragmentService implements AutoCloseable {
   @Override
   public void close() {
     queries.endAll();
+  }
+
+  /** Returns the grant of an attempt of {@code query} that works for {@code account}. */
+  MemoryPool createGrant(WorkerQuery query, long grantBytes, IoAccount account) {
+    return memoryPool.createGrant(
+        grantBytes, missingBytes -> queries.tryEvictOutputs(query, missingBytes, account));
   }
 
   private FragmentOutcome runFragment(Call<RunFragment> call) {

@@ -7,6 +7,7 @@ import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
 import dev.trivet.io.Transport;
 import dev.trivet.node.QueryMessages.CheckQuery;
 import java.time.Duration;
@@ -30,6 +31,9 @@ final class WorkerQueries {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(15);
   private static final int REMEMBERED_QUERY_COUNT = 256;
+
+  /** An eviction moves at least this part of the pool, so that seeks hardly matter. */
+  private static final double MIN_EVICTED_FRACTION = 1.0 / 64;
 
   private final Transport transport;
   private final Clock clock;
@@ -79,6 +83,27 @@ final class WorkerQueries {
   /** Includes the ended queries whose threads still run. */
   synchronized int getCount() {
     return queries.size() + endingCount.get();
+  }
+
+  /**
+   * Moves outputs of a query that does not outrank {@code requester} to disk, at the expense of
+   * {@code account}. Returns false if none was resident.
+   */
+  boolean tryEvictOutputs(WorkerQuery requester, long missingBytes, IoAccount account) {
+    List<WorkerQuery> others;
+    synchronized (this) {
+      others = queries.values().stream().filter(query -> !query.equals(requester)).toList();
+    }
+    long minBytes =
+        Math.max(missingBytes, (long) (memoryPool.getLimitBytes() * MIN_EVICTED_FRACTION));
+    for (WorkerQuery other : others) {
+      if (!other.getPriority().outranks(requester.getPriority())
+          && other.listOutputs().stream()
+              .anyMatch(output -> output.tryEvictBlocks(minBytes, account))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Ends a query, and waits until its memory is free. */

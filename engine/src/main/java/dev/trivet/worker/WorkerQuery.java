@@ -66,6 +66,10 @@ final class WorkerQuery {
     accounts.forEach(account -> account.setPriority(priority));
   }
 
+  synchronized Priority getPriority() {
+    return priority;
+  }
+
   /** Registers a run of an attempt. The caller completes {@code end} once its memory is free. */
   synchronized ThreadScope beginAttempt(
       long attemptId, CompletableFuture<Void> end, AttemptMonitoring monitoring) {
@@ -117,6 +121,12 @@ final class WorkerQuery {
           "the output of task " + task + " of attempt " + attemptId + " is not on this worker");
     }
     return store;
+  }
+
+  synchronized List<BlockStore> listOutputs() {
+    return attempts.values().stream()
+        .flatMap(attempt -> attempt.outputs.values().stream())
+        .toList();
   }
 
   /** Stops an attempt and drops its outputs. The future completes once its threads have ended. */

@@ -7,6 +7,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
+import dev.trivet.io.DiskFault;
 import dev.trivet.io.DiskRates;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
@@ -17,11 +18,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BlockStoreTest {
@@ -46,6 +49,35 @@ class BlockStoreTest {
     }
     assertThat(pool.getUsedBytes() + space.getUsedBytes()).isZero();
     assertThat(disks).allSatisfy(disk -> assertThat(disk.list("temporary")).isEmpty());
+  }
+
+  /** The pool holds 51 of the 60 blocks. An eviction precedes every tenth read. */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "FULL"})
+  void evictionsReleaseMemoryAndNeverFailTheReader(DiskFault fault) {
+    Disk disk = new Disk(directory);
+    TemporarySpace space = new TemporarySpace(List.of(disk), pool);
+    MemoryReservation memory = pool.createReservation();
+    byte[][] blocks = new byte[60][16 << 10];
+    Random random = new Random(1);
+    try (BlockStore store = new BlockStore(space, memory, 1)) {
+      for (byte[] block : blocks) {
+        random.nextBytes(block);
+        store.append(block.clone(), account);
+      }
+      store.flush();
+      disk.setFault(fault);
+      for (int index = 0; index < blocks.length; index++) {
+        if (index % 10 == 2) {
+          assertThat(store.tryEvictBlocks(20L * blocks[0].length, account))
+              .isEqualTo(fault == DiskFault.NONE && index < 30);
+        }
+        assertThat(Futures.await(store.readAsync(index, account))).isEqualTo(blocks[index]);
+      }
+      assertThat(memory.getBytes()).isEqualTo(fault == DiskFault.NONE ? 0 : 51L * blocks[0].length);
+    }
+    assertThat(pool.getUsedBytes() + space.getUsedBytes()).isZero();
+    assertThat(disk.list("temporary")).isEmpty();
   }
 
   /** The throttle computes the busy time from the bytes and the seeks. */

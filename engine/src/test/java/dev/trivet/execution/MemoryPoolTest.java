@@ -32,6 +32,34 @@ class MemoryPoolTest {
   }
 
   @Test
+  void smallGrantsBorrowBoundedHeadroomFromAFullPool() {
+    assertThat(pool.createReservation().tryResize(800)).isTrue();
+    MemoryPool firstGrant = pool.createGrant(Long.MAX_VALUE);
+    MemoryReservation second = pool.createGrant(Long.MAX_VALUE).createReservation();
+    MemoryReservation third = pool.createGrant(Long.MAX_VALUE).createReservation();
+    assertThat(firstGrant.createReservation().tryResize(31)).isTrue();
+    assertThat(firstGrant.createReservation().tryResize(1)).isFalse();
+    assertThat(second.tryResize(31)).isTrue();
+    assertThat(third.tryResize(1)).isFalse();
+
+    second.close();
+    assertThat(third.tryResize(31)).isTrue();
+    firstGrant.releaseAll();
+    assertThat(second.tryResize(31)).isTrue();
+  }
+
+  @Test
+  void aGrantReclaimsFromOtherQueriesOnlyWithinItsOwnLimit() {
+    MemoryReservation other = pool.createReservation();
+    other.resize(800);
+    MemoryPool.QueryReclaimer reclaimer = bytes -> other.tryResize(other.getBytes() - bytes);
+    MemoryReservation table = pool.createGrant(300, reclaimer).createReservation();
+    assertThat(table.tryResize(300)).isTrue();
+    assertThat(table.tryResize(301)).isFalse();
+    assertThat(other.getBytes()).isEqualTo(500);
+  }
+
+  @Test
   void aWorkingSetWaitsForABriefPeakToEnd() {
     MemoryReservation peak = pool.createReservation();
     assertThat(peak.tryResizeBriefly(1000)).isTrue();
