@@ -5,7 +5,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.pipeline.TopThreshold;
 import dev.trivet.io.Deduplicator;
-import dev.trivet.io.Priority;
 import dev.trivet.io.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
@@ -53,7 +52,7 @@ public final class QueryMessages {
       int firstBlockRowCount,
       boolean isResult,
       List<Long> releasedAttemptIds,
-      Priority priority,
+      QueryPriority priority,
       boolean compressesExchanges,
       ExecutionOptions options)
       implements Request<FragmentOutcome> {}
@@ -105,7 +104,10 @@ public final class QueryMessages {
   /** The replicated build side of a join has more rows than its broadcast allows. */
   public record Overflowed(int joinId) implements FragmentOutcome {}
 
-  /** A load needs the attempt's memory, so the query must spill beyond {@code grantBytes}. */
+  /**
+   * Another statement needs the attempt's memory, so the query must spill beyond {@code
+   * grantBytes}.
+   */
   public record Preempted(long grantBytes) implements FragmentOutcome {}
 
   /** An error, with the peers that caused it or that the worker lost during the attempt. */
@@ -184,7 +186,7 @@ public final class QueryMessages {
   public record AbortAttempt(long queryId, long attemptId) implements Request<Void> {}
 
   /** Raises the rank of a running query, because another one has overtaken it. */
-  public record DemoteQuery(long queryId, Priority priority) implements Request<Void> {}
+  public record DemoteQuery(long queryId, QueryPriority priority) implements Request<Void> {}
 
   /** Stops a query and releases everything that the worker holds for it. */
   public record EndQuery(long queryId) implements Request<Void> {}

@@ -100,7 +100,8 @@ final class FragmentAttempt implements FragmentInputs {
             new ExecutionContext(grant, worker.space, worker.cpu, account, batchRowCount);
         exchanges) {
       ThreadScope threads = query.beginAttempt(request.attemptId(), end, monitoring);
-      worker.preemptor.addAttempt(grant, threads::fail);
+      worker.preemptor.addAttempt(
+          new MemoryPreemptor.Attempt(request.queryId(), query::getPriority, grant, threads::fail));
       FragmentExecutor executor =
           new FragmentExecutor(
               analysis,

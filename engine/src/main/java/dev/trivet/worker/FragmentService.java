@@ -139,7 +139,10 @@ public final class FragmentService implements AutoCloseable {
   /** Returns the grant of an attempt of {@code query} that works for {@code account}. */
   MemoryPool createGrant(WorkerQuery query, long grantBytes, IoAccount account) {
     return memoryPool.createGrant(
-        grantBytes, missingBytes -> queries.tryEvictOutputs(query, missingBytes, account));
+        grantBytes,
+        missingBytes ->
+            queries.tryEvictOutputs(query, missingBytes, account)
+                || preemptor.tryPreemptFor(query.getPriority()));
   }
 
   private FragmentOutcome runFragment(Call<RunFragment> call) {

@@ -8,9 +8,9 @@ import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.io.IoAccount;
-import dev.trivet.io.Priority;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.LoadedRows;
+import dev.trivet.node.QueryPriority;
 import dev.trivet.storage.LoadWriter;
 import dev.trivet.storage.WriteSummary;
 
@@ -29,7 +29,7 @@ final class OutputLoader {
   /** Aborting the output's attempt, or ending {@code query}, cancels this. */
   LoadedRows loadRows(WorkerQuery query) {
     BlockStore store = query.getOutput(request.attemptId(), request.task());
-    IoAccount account = query.createAccount(request.attemptId(), Priority.URGENT);
+    IoAccount account = query.createAccount(request.attemptId(), QueryPriority.INITIAL);
     int laneCount = worker.sizing.laneCount();
     ThreadScope threads = query.forkScope(request.attemptId());
     threads.run(

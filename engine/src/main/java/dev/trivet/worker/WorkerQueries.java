@@ -97,7 +97,7 @@ final class WorkerQueries {
     long minBytes =
         Math.max(missingBytes, (long) (memoryPool.getLimitBytes() * MIN_EVICTED_FRACTION));
     for (WorkerQuery other : others) {
-      if (!other.getPriority().outranks(requester.getPriority())
+      if (!other.getPriority().devicePriority().outranks(account.getPriority())
           && other.listOutputs().stream()
               .anyMatch(output -> output.tryEvictBlocks(minBytes, account))) {
         return true;

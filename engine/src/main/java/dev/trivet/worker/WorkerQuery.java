@@ -8,7 +8,7 @@ import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.MessageWatch;
-import dev.trivet.io.Priority;
+import dev.trivet.node.QueryPriority;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +43,7 @@ final class WorkerQuery {
   private final MemoryPool memoryPool;
   private final Map<Long, Attempt> attempts = new HashMap<>();
   private final List<IoAccount> accounts = new ArrayList<>();
-  private Priority priority = Priority.URGENT;
+  private volatile QueryPriority priority = QueryPriority.INITIAL;
   private boolean isEnded;
 
   WorkerQuery(String coordinatorId, TemporarySpace space, MemoryPool memoryPool) {
@@ -54,19 +54,18 @@ final class WorkerQuery {
   }
 
   /** Returns an account for an attempt's work, which follows the priority of the query. */
-  synchronized IoAccount createAccount(long attemptId, Priority requestedPriority) {
+  synchronized IoAccount createAccount(long attemptId, QueryPriority requestedPriority) {
     accounts.add(new IoAccount(attemptId));
     updatePriority(requestedPriority);
     return accounts.getLast();
   }
 
-  /** Calls are not ordered, but a query's rank only increases, so the highest is the latest. */
-  synchronized void updatePriority(Priority newPriority) {
-    priority = newPriority.outranks(priority) ? priority : newPriority;
-    accounts.forEach(account -> account.setPriority(priority));
+  synchronized void updatePriority(QueryPriority newPriority) {
+    priority = priority.mergeWith(newPriority);
+    accounts.forEach(account -> account.setPriority(priority.devicePriority()));
   }
 
-  synchronized Priority getPriority() {
+  QueryPriority getPriority() {
     return priority;
   }
 

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeMessages.GetWorkerUsage;
+import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.Connection;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -40,17 +42,7 @@ class MemoryPreemptionTest extends ClusterFixture {
                   reducedGrantBytes.complete(run.options().memoryBytes());
                 }
               });
-      Future<?> query =
-          CompletableFuture.runAsync(
-              () ->
-                  SqlClient.assertFailure(
-                      () -> statement.execute(ENDLESS_QUERY), "57014", "user request"),
-              Thread::startVirtualThread);
-      InProcessCluster.waitUntil(
-          "the query holds two thirds of memory_bytes",
-          () ->
-              getReservedBytes("worker-0") + getReservedBytes("worker-1")
-                  > options.memoryBytes() * 4 / 3);
+      Future<?> query = startEndlessQuery(statement, options);
 
       client.execute("SET statement_timeout = '90s'");
       try {
@@ -63,6 +55,68 @@ class MemoryPreemptionTest extends ClusterFixture {
       assertThat(reducedGrantBytes.get()).isLessThan(options.memoryBytes() / 2);
       query.get();
       client.assertRows("SELECT count(*) FROM copied", "240000");
+    }
+  }
+
+  /** Bug 814. The statement timeout only ends a failing run. */
+  @Test
+  void shortJoinGetsTheMemoryOfAnEndlessQuery() throws Exception {
+    InProcessOptions options = InProcessOptions.ofWorkers(2);
+    cluster = InProcessCluster.start(directory, options);
+    try (SqlClient client = new SqlClient(cluster.connect());
+        Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      client.execute(CREATE_TABLE);
+      Future<?> query = startEndlessQuery(statement, options);
+      try {
+        assertJoinDoesNotSpill(client, 160_000);
+      } finally {
+        statement.cancel();
+      }
+      query.get();
+    }
+  }
+
+  /** Bug 812. The workers do not return the result's blocks until the joins have ended. */
+  @Test
+  void joinsDoNotSpillBesideAResultThatFillsTheWorkers() throws Exception {
+    InProcessOptions options = InProcessOptions.ofWorkers(2);
+    cluster = InProcessCluster.start(directory, options);
+    try (SqlClient client = new SqlClient(cluster.connect());
+        SqlClient reader = new SqlClient(cluster.connect())) {
+      client.execute(CREATE_TABLE);
+      CompletableFuture<Long> largeQueryId = new CompletableFuture<>();
+      CompletableFuture<Void> joinsEnd = new CompletableFuture<>();
+      for (String nodeId : List.of("worker-0", "worker-1")) {
+        cluster
+            .getNode(nodeId)
+            .getTransport()
+            .setRequestInterceptor(
+                request -> {
+                  if (request instanceof ReadBlock read) {
+                    largeQueryId.complete(read.queryId());
+                    if (largeQueryId.join() == read.queryId()) {
+                      Futures.await(joinsEnd);
+                    }
+                  }
+                });
+      }
+      CompletableFuture<List<String>> rows =
+          Futures.supplyAsync(() -> reader.selectRows("SELECT id, body, upper(body) FROM texts"));
+      try {
+        largeQueryId.get();
+        assertThat(getReservedBytes("worker-0")).isGreaterThan(options.memoryBytes() * 3 / 4);
+        assertJoinDoesNotSpill(client, 2_000);
+        assertJoinDoesNotSpill(client, 160_000);
+      } finally {
+        joinsEnd.complete(null);
+      }
+      assertThat(rows.get()).hasSize(240_000);
+      assertThat(
+              Set.copyOf(rows.get())
+                  .equals(Set.copyOf(reader.selectRows("SELECT id, body, upper(body) FROM texts"))))
+          .as("the result equals that of a run alone")
+          .isTrue();
     }
   }
 
@@ -107,6 +161,33 @@ class MemoryPreemptionTest extends ClusterFixture {
       long idSum = 240_000L * 240_001 / 2 - 1;
       assertThat(rows.get()).containsExactly("719997|" + 3 * idSum + "|719997");
     }
+  }
+
+  /** Returns once the query has built its table. The future completes when it is canceled. */
+  private Future<?> startEndlessQuery(Statement statement, InProcessOptions options) {
+    Future<?> query =
+        CompletableFuture.runAsync(
+            () ->
+                SqlClient.assertFailure(
+                    () -> statement.execute(ENDLESS_QUERY), "57014", "user request"),
+            Thread::startVirtualThread);
+    InProcessCluster.waitUntil(
+        "the query holds two thirds of memory_bytes",
+        () ->
+            getReservedBytes("worker-0") + getReservedBytes("worker-1")
+                > options.memoryBytes() * 4 / 3);
+    return query;
+  }
+
+  private static void assertJoinDoesNotSpill(SqlClient client, int rowCount) throws Exception {
+    String sql =
+        "SELECT count(*) FROM texts a JOIN texts b ON a.id = b.id AND a.body <= b.body WHERE a.id <= "
+            + rowCount;
+    client.execute("SET statement_timeout = '90s'");
+    assertThat(String.join("\n", client.selectRows("EXPLAIN (ANALYZE, FORMAT JSON) " + sql)))
+        .contains("\"spilled_bytes\"")
+        .doesNotContainPattern("\"spilled_bytes\" *: *[1-9]");
+    client.assertRows(sql, String.valueOf(rowCount));
   }
 
   private long getReservedBytes(String nodeId) {

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.admission;
 import dev.trivet.io.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The calls between the coordinators' {@link AdmissionService}s. */
@@ -44,10 +45,12 @@ final class AdmissionMessages {
   /**
    * The ranks of the reporting coordinator's admitted queries, by query identifier.
    *
+   * @param preemptibleIds for each of those queries, the ones whose memory it may take
    * @param lockHolderIds the queries that hold the {@link SuspectLock}; several only after a
    *     partition
    */
-  record Grants(Map<Long, Double> ranks, List<Long> lockHolderIds) {}
+  record Grants(
+      Map<Long, Double> ranks, Map<Long, Set<Long>> preemptibleIds, List<Long> lockHolderIds) {}
 
   /** Asks a coordinator to report at once, because the leader has new grants for it. */
   record RequestReport() implements Request<Boolean> {}

@@ -13,6 +13,7 @@ import dev.trivet.io.Priority;
 import dev.trivet.io.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.PeriodicTask;
+import dev.trivet.node.QueryPriority;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,14 +37,17 @@ public final class AdmissionService implements AutoCloseable {
   public final class Ticket implements AutoCloseable {
     private final long queryId;
     private final Demand demand;
-    private final Consumer<Priority> priorityListener;
+    private final Consumer<QueryPriority> priorityListener;
     private final long arrivalNanos = clock.getNanoTime();
     private final CompletableFuture<Void> admission = new CompletableFuture<>();
     private final CompletableFuture<Void> lockGrant = new CompletableFuture<>();
     private volatile @Nullable Double rank;
     private volatile SuspectLock suspectLock = SuspectLock.NONE;
 
-    private Ticket(long queryId, Demand demand, Consumer<Priority> priorityListener) {
+    /** Used only by the thread of the reports. */
+    private QueryPriority priority = QueryPriority.INITIAL;
+
+    private Ticket(long queryId, Demand demand, Consumer<QueryPriority> priorityListener) {
       this.queryId = queryId;
       this.demand = demand;
       this.priorityListener = priorityListener;
@@ -74,14 +78,17 @@ public final class AdmissionService implements AutoCloseable {
       lockGrant.complete(null);
     }
 
-    private void applyGrant(double newRank) {
+    private void applyGrant(double newRank, Set<Long> preemptibleIds) {
+      Priority devicePriority =
+          demand.sharesFairly()
+              ? Priority.FAIR
+              : new Priority(Priority.ServiceClass.RANKED, newRank);
+      QueryPriority merged = priority.mergeWith(new QueryPriority(devicePriority, preemptibleIds));
       Double oldRank = rank;
-      if (oldRank == null || (newRank > oldRank && !demand.sharesFairly())) {
-        rank = newRank;
-        priorityListener.accept(
-            demand.sharesFairly()
-                ? Priority.FAIR
-                : new Priority(Priority.ServiceClass.RANKED, newRank));
+      if (oldRank == null || !merged.equals(priority)) {
+        rank = oldRank == null ? newRank : Math.max(oldRank, newRank);
+        priority = merged;
+        priorityListener.accept(merged);
         admission.complete(null);
         reports.trigger();
       }
@@ -135,7 +142,7 @@ public final class AdmissionService implements AutoCloseable {
    * @param priorityListener gets the query's priority and each change of it; it must not block
    */
   public synchronized Ticket enqueueQuery(
-      long queryId, Demand demand, Consumer<Priority> priorityListener) {
+      long queryId, Demand demand, Consumer<QueryPriority> priorityListener) {
     long localCount = tickets.values().stream().filter(ticket -> ticket.rank == null).count();
     if (localCount + table.countRemoteQueuedQueries() >= MAX_QUEUE_LENGTH) {
       throw new TrivetException(
@@ -188,7 +195,11 @@ public final class AdmissionService implements AutoCloseable {
         .ranks()
         .forEach(
             (queryId, rank) ->
-                Optional.ofNullable(tickets.get(queryId)).ifPresent(t -> t.applyGrant(rank)));
+                Optional.ofNullable(tickets.get(queryId))
+                    .ifPresent(
+                        t ->
+                            t.applyGrant(
+                                rank, grants.preemptibleIds().getOrDefault(queryId, Set.of()))));
     for (long queryId : grants.lockHolderIds()) {
       Optional.ofNullable(tickets.get(queryId)).ifPresent(Ticket::applyLockGrant);
     }

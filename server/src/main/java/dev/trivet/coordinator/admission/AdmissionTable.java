@@ -3,6 +3,7 @@ package dev.trivet.coordinator.admission;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import dev.trivet.coordinator.admission.AdmissionMessages.Claim;
 import dev.trivet.coordinator.admission.AdmissionMessages.Grants;
@@ -44,6 +45,11 @@ final class AdmissionTable {
   /** Beyond this multiple of its prediction, a query ages only from when it was last served. */
   private static final double MAX_OVERRUN_FACTOR = 4;
 
+  /** A preemption discards work, so it must save this wait, plus a multiple of the query's time. */
+  private static final double MIN_SAVED_SECONDS = 10;
+
+  private static final double MIN_SAVED_FACTOR = 4;
+
   private static final class Entry {
     final long queryId;
     final String coordinatorId;
@@ -67,14 +73,36 @@ final class AdmissionTable {
     /** A query that may never end must not stay ahead of new ones for having waited long ago. */
     void addService(double startSeconds, double endSeconds) {
       servedSeconds += endSeconds - startSeconds;
-      if (!demand.sharesFairly()
-          && servedSeconds > MAX_OVERRUN_FACTOR * demand.predictedSeconds()) {
+      if (!demand.sharesFairly() && isMispredicted()) {
         arrivalSeconds = endSeconds - servedSeconds;
       }
     }
 
     boolean isOverdue() {
       return demand.fitsInHeadroom() && isAdmitted && runningSeconds > MAX_SMALL_RUNNING_SECONDS;
+    }
+
+    /** Returns whether this query may take the slot and the memory of {@code other}. */
+    boolean mayPreempt(Entry other) {
+      // A query beyond its prediction is assumed to need the excess again.
+      double savedSeconds = Math.abs(other.demand.predictedSeconds() - other.servedSeconds);
+      boolean savesLongWait =
+          savedSeconds > MIN_SAVED_SECONDS + MIN_SAVED_FACTOR * demand.predictedSeconds();
+      // Wrong row counts make a query exceed its planned memory as well as its predicted time.
+      boolean mayHaveLostReservation =
+          isAdmitted
+              && other.isMispredicted()
+              && other.servedSeconds > 2 * demand.predictedSeconds();
+      return other.isAdmitted
+          && !demand.sharesFairly()
+          && !other.demand.sharesFairly()
+          && (!demand.fitsInHeadroom() || isOverdue())
+          && computeSortKey() < other.computeSortKey()
+          && (savesLongWait || mayHaveLostReservation);
+    }
+
+    boolean isMispredicted() {
+      return servedSeconds > MAX_OVERRUN_FACTOR * demand.predictedSeconds();
     }
 
     /** Omits the aging term of the current time, which is the same for all entries. */
@@ -168,10 +196,11 @@ final class AdmissionTable {
   }
 
   Grants getGrants(String coordinatorId) {
+    List<Entry> running =
+        streamRunningEntries().filter(entry -> entry.coordinatorId.equals(coordinatorId)).toList();
     return new Grants(
-        streamRunningEntries()
-            .filter(entry -> entry.coordinatorId.equals(coordinatorId))
-            .collect(toMap(entry -> entry.queryId, entry -> entry.rank)),
+        running.stream().collect(toMap(entry -> entry.queryId, entry -> entry.rank)),
+        running.stream().collect(toMap(entry -> entry.queryId, this::findPreemptibleIds)),
         listLockHolderIds());
   }
 
@@ -203,7 +232,9 @@ final class AdmissionTable {
     int aheadCount = 0;
     for (Entry entry : ordered) {
       if (!entry.isAdmitted) {
-        if (runningCount >= MAX_RUNNING_COUNT || !canAdmit(entry.demand, aheadCount)) {
+        long preemptibleCount =
+            ordered.stream().filter(entry::mayPreempt).limit(MAX_AHEAD_COUNT).count();
+        if (runningCount - preemptibleCount >= MAX_RUNNING_COUNT || !canAdmit(entry, aheadCount)) {
           break;
         }
         entry.isAdmitted = true;
@@ -233,17 +264,31 @@ final class AdmissionTable {
         .toList();
   }
 
-  private boolean canAdmit(Demand demand, int aheadCount) {
+  private boolean canAdmit(Entry entry, int aheadCount) {
+    Demand demand = entry.demand;
     if (demand.fitsInHeadroom()) {
       return sumRunningMemoryFractions(true) + demand.memoryFraction()
           <= MAX_RUNNING_COUNT * Demand.MAX_SMALL_MEMORY_FRACTION;
     }
-    return demand.memoryFraction() <= getFreeMemoryFraction()
+    List<Entry> running =
+        streamRunningEntries().filter(other -> !other.demand.fitsInHeadroom()).toList();
+    double keptFraction =
+        running.stream()
+            .filter(other -> !entry.mayPreempt(other))
+            .mapToDouble(other -> other.demand.memoryFraction())
+            .sum();
+    double planFraction = running.stream().mapToDouble(other -> other.demand.planFraction()).sum();
+    return demand.memoryFraction() <= 1 - keptFraction
+        && demand.planFraction() <= 1 - planFraction
         && (demand.sharesFairly() || aheadCount < MAX_AHEAD_COUNT);
   }
 
+  private Set<Long> findPreemptibleIds(Entry entry) {
+    return streamEntries().filter(entry::mayPreempt).map(other -> other.queryId).collect(toSet());
+  }
+
   private double getFreeMemoryFraction() {
-    return 1 - sumRunningMemoryFractions(false);
+    return Math.max(0, 1 - sumRunningMemoryFractions(false));
   }
 
   private double sumRunningMemoryFractions(boolean fitsInHeadroom) {

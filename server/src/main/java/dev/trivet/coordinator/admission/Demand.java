@@ -7,9 +7,14 @@ import dev.trivet.optimizer.cost.Work;
  *
  * @param memoryFraction the reserved part of each worker's memory; at most 1
  * @param sharesFairly whether the query is admitted in arrival order and then gets an equal share
+ * @param planFraction the part of the heap for plans that its plan takes, which no preemption frees
  */
 public record Demand(
-    double memoryFraction, double predictedSeconds, Work work, boolean sharesFairly) {
+    double memoryFraction,
+    double predictedSeconds,
+    Work work,
+    boolean sharesFairly,
+    double planFraction) {
   /** The small queries that may run at once fit in the headroom of the workers' pools. */
   static final double MAX_SMALL_MEMORY_FRACTION = 1.0 / 32;
 
@@ -17,6 +22,11 @@ public record Demand(
 
   public Demand {
     memoryFraction = Math.min(1, memoryFraction);
+  }
+
+  /** Creates the demand of a plan whose own size is negligible. */
+  public Demand(double memoryFraction, double predictedSeconds, Work work, boolean sharesFairly) {
+    this(memoryFraction, predictedSeconds, work, sharesFairly, 0);
   }
 
   /** Returns whether the query is admitted apart from the others, and reserves no memory. */

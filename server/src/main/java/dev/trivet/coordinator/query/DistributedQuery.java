@@ -84,13 +84,15 @@ final class DistributedQuery {
           "out of memory: the plan and its constants need %d bytes, and a worker with memory_bytes = %d has %d for plans"
               .formatted(planBytes, memoryBytes, maxPlanBytes));
     }
+    double planFraction = (double) planBytes / maxPlanBytes;
     return new Demand(
         Math.max(
-            (double) planBytes / maxPlanBytes,
+            planFraction,
             (double) optimized.plan().memoryBytes() / MemoryPool.getSpillableBytes(memoryBytes)),
         optimized.prediction().seconds(),
         optimized.prediction().getTotalWork(),
-        request.options().sharesFairly());
+        request.options().sharesFairly(),
+        planFraction);
   }
 
   private QueryResult runUntilSuccess(AdmissionService.Ticket ticket) {
@@ -226,7 +228,7 @@ final class DistributedQuery {
 
   private void continueWithGrant(long grantBytes) {
     LOG.info(
-        "query {} restarts with {} bytes on each worker, because a load needs memory",
+        "query {} restarts with {} bytes on each worker, because another statement needs memory",
         queryId,
         grantBytes);
     execution.limitGrant(grantBytes);

@@ -2,7 +2,6 @@ package dev.trivet.coordinator.query;
 
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Priority;
 import dev.trivet.node.ExecutionOptions;
 import dev.trivet.node.QueryMessages.AbortAttempt;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
@@ -10,6 +9,7 @@ import dev.trivet.node.QueryMessages.DemoteQuery;
 import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
+import dev.trivet.node.QueryPriority;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.RunState;
 import dev.trivet.optimizer.estimate.Observation;
@@ -54,7 +54,7 @@ final class PlanExecution {
   private OptimizedPlan optimized;
   private FragmentScheduler scheduler;
   private @Nullable AttemptRunner lastAttempt;
-  private volatile Priority priority = Priority.URGENT;
+  private volatile QueryPriority priority = QueryPriority.INITIAL;
 
   PlanExecution(
       QueryRunner runner,
@@ -92,7 +92,7 @@ final class PlanExecution {
   }
 
   /** Runs on the admission thread. Workers that are contacted later get it with their fragment. */
-  void applyPriority(Priority newPriority) {
+  void applyPriority(QueryPriority newPriority) {
     priority = newPriority;
     runner.transport.callAll(contactedWorkerIds, new DemoteQuery(queryId, newPriority));
   }

@@ -14,7 +14,7 @@ sealed interface RunOutcome {
   /** The replicated build side of a join has far more rows than estimated. */
   record BroadcastExceeded(int joinId) implements RunOutcome {}
 
-  /** A worker needs memory for a load, and leaves the query {@code grantBytes}. */
+  /** A worker needs memory for another statement, and leaves the query {@code grantBytes}. */
   record GrantReduced(long grantBytes) implements RunOutcome {}
 
   /** A node or a connection has failed, so another run may succeed. */

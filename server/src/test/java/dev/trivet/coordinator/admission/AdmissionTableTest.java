@@ -9,6 +9,7 @@ import dev.trivet.optimizer.cost.Work;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTableTest {
@@ -55,6 +56,55 @@ class AdmissionTableTest {
     table.advanceTime(3);
     table.scheduleQueries();
     assertThat(listRunningIds("b")).containsExactly(100L);
+  }
+
+  @Test
+  void onlyAMuchShorterQueryMayTakeTheMemoryOfARunningOne() {
+    sendReport("a", createClaim(1, 0.95, 100));
+    sendReport("b", createClaim(2, 0.25, 2), createClaim(3, 0.25, 30), createClaim(4, 0.01, 0.1));
+    assertThat(table.getGrants("b").preemptibleIds())
+        .isEqualTo(Map.of(2L, Set.of(1L), 4L, Set.of()));
+    assertThat(table.getGrants("a").preemptibleIds()).isEqualTo(Map.of(1L, Set.of()));
+    assertThat(getRank("b", 2)).isLessThan(getRank("a", 1));
+  }
+
+  @Test
+  void aQueryFarBeyondItsPredictionBecomesPreemptible() {
+    sendReport("a", createClaim(1, 1, 2));
+    table.advanceTime(15);
+    sendReport("b", createClaim(2, 1, 2));
+    assertThat(listRunningIds("b")).isEmpty();
+
+    table.advanceTime(21);
+    table.scheduleQueries();
+    assertThat(table.getGrants("b").preemptibleIds()).isEqualTo(Map.of(2L, Set.of(1L)));
+  }
+
+  @Test
+  void aRunningQueryMayTakeItsReservationBackFromAMispredictedOne() {
+    sendReport("a", createClaim(1, 0.7, 1.5));
+    table.advanceTime(7);
+    sendReport("b", createClaim(2, 0.25, 1.5), createClaim(3, 0.25, 1.6));
+    assertThat(table.getGrants("b").preemptibleIds()).isEqualTo(Map.of(2L, Set.of(1L)));
+  }
+
+  @Test
+  void longQueriesInAllSlotsDoNotKeepAShortOneQueued() {
+    for (int id = 0; id < AdmissionTable.MAX_RUNNING_COUNT; id++) {
+      sendReport("coordinator-" + id, createClaim(id, 0.1, 1000 - id));
+    }
+    sendReport("b", createClaim(100, 0.1, 2), createClaim(101, 0.1, 500));
+    assertThat(listRunningIds("b")).containsExactly(100L);
+    assertThat(table.getLoad().runningCount()).isEqualTo(AdmissionTable.MAX_RUNNING_COUNT + 1);
+  }
+
+  @Test
+  void theHeapForPlansIsNeverOvercommitted() {
+    sendReport(
+        "a", new Claim(1, new Demand(0.6, 1000, Work.NONE, false, 0.6), 0, null, SuspectLock.NONE));
+    sendReport(
+        "b", new Claim(2, new Demand(0.6, 2, Work.NONE, false, 0.6), 0, null, SuspectLock.NONE));
+    assertThat(listRunningIds("b")).isEmpty();
   }
 
   @Test
