@@ -144,7 +144,8 @@ final class AttemptRunner {
       if (load != null) {
         load.discardWrite();
       }
-      new ResultFetcher(runner.transport, request, plan, output, firstBlocks)
+      new ResultFetcher(
+              runner.transport, request, plan, output, firstBlocks, spool.getFetchAccount())
           .fetchRows(rowCount, spool);
       spool.flushBlocks();
     }

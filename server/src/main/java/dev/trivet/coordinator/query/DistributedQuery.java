@@ -12,6 +12,8 @@ import dev.trivet.coordinator.query.QueryProgress.Phase;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.node.QueryPriority;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.FragmentSize;
 import java.time.Duration;
@@ -38,6 +40,7 @@ final class DistributedQuery {
   private final CrashCounter crashes;
   private final FailureCounter failures = new FailureCounter();
   private final AtomicInteger stallCount = new AtomicInteger();
+  private final IoAccount fetchAccount = new IoAccount();
   private final QueryProfiler profiler;
   private final PlanExecution execution;
   private PlanExecution.Resources resources;
@@ -62,7 +65,7 @@ final class DistributedQuery {
     request.progress().setPhase(Phase.QUEUED);
     try (AdmissionService.Ticket ticket =
         runner.admission.enqueueQuery(
-            queryId, computeDemand(execution.getPlan()), execution::applyPriority)) {
+            queryId, computeDemand(execution.getPlan()), this::applyPriority)) {
       ticket.awaitAdmission();
       profiler.recordAdmission();
       request.progress().setPhase(Phase.RUNNING);
@@ -71,6 +74,11 @@ final class DistributedQuery {
       execution.endQuery();
       profiler.endQuery();
     }
+  }
+
+  private void applyPriority(QueryPriority priority) {
+    fetchAccount.setPriority(priority.devicePriority());
+    execution.applyPriority(priority);
   }
 
   private Demand computeDemand(OptimizedPlan optimized) {
@@ -98,7 +106,7 @@ final class DistributedQuery {
   private QueryResult runUntilSuccess(AdmissionService.Ticket ticket) {
     while (true) {
       OptimizedPlan plan = execution.getPlan();
-      ResultSpool spool = new ResultSpool(plan.plan(), runner, request);
+      ResultSpool spool = new ResultSpool(plan.plan(), runner, request, fetchAccount);
       RunOutcome outcome = runFragments(spool);
       if (!(outcome instanceof RunOutcome.Succeeded)) {
         spool.close();

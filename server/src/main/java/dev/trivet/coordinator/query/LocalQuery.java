@@ -45,7 +45,7 @@ final class LocalQuery implements FragmentInputs {
     OptimizedPlan optimized = runner.explain(request);
     double planningSeconds = runner.clock.getSecondsSince(startNanos);
     request.progress().setPhase(Phase.RUNNING);
-    ResultSpool spool = new ResultSpool(optimized.plan(), runner, request);
+    ResultSpool spool = new ResultSpool(optimized.plan(), runner, request, new IoAccount());
     try {
       runFragments(optimized.plan(), spool);
       spool.flushBlocks();

@@ -58,11 +58,12 @@ final class ResultFetcher {
       RunFragment request,
       QueryPlan plan,
       StoredOutput output,
-      Map<Integer, byte[]> firstBlocks) {
+      Map<Integer, byte[]> firstBlocks,
+      IoAccount account) {
     this.plan = plan;
     this.output = output;
     this.firstBlocks = firstBlocks;
-    outputs = new StoredOutputs(transport, request.queryId(), new IoAccount(request.queryId()));
+    outputs = new StoredOutputs(transport, request.queryId(), account);
     columns = request.fragment().root().outputs();
     batchRowCount = request.options().batchRowCount();
     tasks =

@@ -6,6 +6,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Priority;
 import dev.trivet.io.Reply;
 import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.MirrorResultChunk;
@@ -62,6 +63,8 @@ final class ResultMirror implements AutoCloseable {
 
   ResultMirror(QueryRunner runner) {
     this.runner = runner;
+    // A fixed share starves no query, and no query delays a write beyond WRITE_TIMEOUT.
+    account.setPriority(Priority.LOAD);
   }
 
   void appendBlock(byte[] block) {

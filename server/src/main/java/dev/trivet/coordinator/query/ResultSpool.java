@@ -34,6 +34,7 @@ final class ResultSpool implements AutoCloseable {
   private final int[] resultIndexes;
   private final ParityBlockStore store;
   private final @Nullable ResultMirror mirror;
+  private final IoAccount fetchAccount;
   private final LongAdder rowCount = new LongAdder();
   private final LongAccumulator readerBytes = new LongAccumulator(Math::max, 0);
 
@@ -43,7 +44,8 @@ final class ResultSpool implements AutoCloseable {
   /** The blocks before the first file block, which are not mirrored. */
   private int residentPrefixCount;
 
-  ResultSpool(QueryPlan plan, QueryRunner runner, QueryRequest request) {
+  ResultSpool(QueryPlan plan, QueryRunner runner, QueryRequest request, IoAccount fetchAccount) {
+    this.fetchAccount = fetchAccount;
     this.plan = plan;
     fragmentColumns = plan.fragments().getLast().root().outputs();
     resultIndexes = Column.findIndexes(plan.resultColumns(), fragmentColumns);
@@ -87,6 +89,11 @@ final class ResultSpool implements AutoCloseable {
     if (mirror != null) {
       mirror.finishWrites();
     }
+  }
+
+  /** Returns the account for reading the rows from the workers. */
+  IoAccount getFetchAccount() {
+    return fetchAccount;
   }
 
   long getRowCount() {
