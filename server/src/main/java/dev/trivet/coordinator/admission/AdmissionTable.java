@@ -73,7 +73,8 @@ final class AdmissionTable {
     /** A query that may never end must not stay ahead of new ones for having waited long ago. */
     void addService(double startSeconds, double endSeconds) {
       servedSeconds += endSeconds - startSeconds;
-      if (!demand.sharesFairly() && isMispredicted()) {
+      if (!demand.sharesFairly()
+          && servedSeconds > MAX_OVERRUN_FACTOR * demand.predictedSeconds()) {
         arrivalSeconds = endSeconds - servedSeconds;
       }
     }
@@ -85,24 +86,21 @@ final class AdmissionTable {
     /** Returns whether this query may take the slot and the memory of {@code other}. */
     boolean mayPreempt(Entry other) {
       // A query beyond its prediction is assumed to need the excess again.
-      double savedSeconds = Math.abs(other.demand.predictedSeconds() - other.servedSeconds);
+      double excessSeconds = other.servedSeconds - other.demand.predictedSeconds();
       boolean savesLongWait =
-          savedSeconds > MIN_SAVED_SECONDS + MIN_SAVED_FACTOR * demand.predictedSeconds();
+          Math.abs(excessSeconds)
+              > MIN_SAVED_SECONDS + MIN_SAVED_FACTOR * demand.predictedSeconds();
       // Wrong row counts make a query exceed its planned memory as well as its predicted time.
       boolean mayHaveLostReservation =
           isAdmitted
-              && other.isMispredicted()
-              && other.servedSeconds > 2 * demand.predictedSeconds();
+              && excessSeconds
+                  > Math.max(other.demand.predictedSeconds(), 2 * demand.predictedSeconds());
       return other.isAdmitted
           && !demand.sharesFairly()
           && !other.demand.sharesFairly()
           && (!demand.fitsInHeadroom() || isOverdue())
           && computeSortKey() < other.computeSortKey()
           && (savesLongWait || mayHaveLostReservation);
-    }
-
-    boolean isMispredicted() {
-      return servedSeconds > MAX_OVERRUN_FACTOR * demand.predictedSeconds();
     }
 
     /** Omits the aging term of the current time, which is the same for all entries. */

@@ -82,7 +82,7 @@ class AdmissionTableTest {
 
   @Test
   void aRunningQueryMayTakeItsReservationBackFromAMispredictedOne() {
-    sendReport("a", createClaim(1, 0.7, 1.5));
+    sendReport("a", createClaim(1, 0.7, 3));
     table.advanceTime(7);
     sendReport("b", createClaim(2, 0.25, 1.5), createClaim(3, 0.25, 1.6));
     assertThat(table.getGrants("b").preemptibleIds()).isEqualTo(Map.of(2L, Set.of(1L)));

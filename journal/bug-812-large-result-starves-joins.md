@@ -1,0 +1,25 @@
+# Bug 812: a large result starved small joins
+
+**Symptom.** Beside `SELECT *` of a table larger than the workers' memory, a join of 0.07 s took up to 35 s.
+
+**Two causes.** The result's blocks filled the pool until they were fetched, so the join spilled every bucket. And the coordinator fetched
+and mirrored the result with the priority of control messages, which outranks every query.
+
+**A wrong guess** was that the first cause was the only one. With it fixed, the join spilled nothing and was still slow during the fetch.
+
+| Version, one run each on a loaded machine | Slowest join | Joins completed |
+|---|---|---|
+| 4b242d6e | 34.7 s | 52 |
+| Small grants borrow headroom, and others evict stored outputs | 25.8 s | 179 |
+| Also, the fetch has its query's rank and the mirror the share of loads | 0.72 s | 303 |
+
+| Rejected without a trial | Why |
+|---|---|
+| A cap on resident results | It slows a query that runs alone. |
+| Only eviction | A small join would wait for a write, and would still spill beside a large hash table. |
+| Unbounded borrowing | Operators need the headroom in order to spill. |
+| The query's rank for the mirror | Other queries could delay a write beyond its timeout of 5 s, which discards the mirror. |
+
+An eviction writes a file of its own and replaces the blocks afterwards, so a full disk does not fail the result's query.
+
+**Tests.** `MemoryPreemptionTest.joinsDoNotSpillBesideAResultThatFillsTheWorkers`, `ResultPriorityTest`, `MemoryPoolTest` and `BlockStoreTest`.
