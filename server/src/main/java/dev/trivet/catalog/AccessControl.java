@@ -27,6 +27,10 @@ public final class AccessControl {
     public static States of(CatalogState state) {
       return new States(state, state, state);
     }
+
+    boolean hasOldSnapshot() {
+      return base.version() != latest.version();
+    }
   }
 
   private final States states;
@@ -119,15 +123,14 @@ public final class AccessControl {
     }
   }
 
-  /** Throws unless the owner of {@code view} may read {@code relation}, which the view names. */
+  /**
+   * Throws unless the owner of {@code view} may read {@code relation}, which the view names. An old
+   * snapshot may have another text and owner than the latest state, so both owners must.
+   */
   public void checkViewRead(View view, StoredRelation relation) {
-    // The owner has changed for this statement too, unless its transaction has changed it.
-    long ownerId =
-        states.latest.version() == states.base.version()
-                || base.findVersion(view).getOwnerId() != view.getOwnerId()
-            ? view.getOwnerId()
-            : latest.findVersion(view).getOwnerId();
-    if (!hasPrivilege(ownerId, relation, Privilege.SELECT)) {
+    if (!hasPrivilege(view.getOwnerId(), relation, Privilege.SELECT)
+        || (states.hasOldSnapshot()
+            && !hasPrivilege(latest.findVersion(view).getOwnerId(), relation, Privilege.SELECT))) {
       throw createDenial(relation, Privilege.SELECT);
     }
   }
@@ -215,7 +218,7 @@ public final class AccessControl {
   private <T> T evaluateRule(
       long roleId, CatalogObject object, BiFunction<RoleRights, CatalogObject, T> rule) {
     T answer = rule.apply(visible.getRights(roleId), object);
-    return states.latest.version() == states.base.version()
+    return !states.hasOldSnapshot()
             || !answer.equals(rule.apply(base.getRights(roleId), base.findVersion(object)))
         ? answer
         : rule.apply(latest.getRights(roleId), latest.findVersion(object));

@@ -77,6 +77,17 @@ public record Acl(List<Grant> grants) {
     return new Acl(grants.stream().filter(reached::contains).toList());
   }
 
+  /** Returns whether {@code grant} gives an option to a role without which its grantor has none. */
+  boolean wouldFormCycle(Grant grant, long ownerId) {
+    return grant.grantable
+        && grant.grantorId != ownerId
+        && !removeGrantee(grant.granteeId)
+            .addGrants(List.of(grant))
+            .removeAbandonedGrants(ownerId)
+            .grants
+            .contains(grant);
+  }
+
   Acl replaceRole(long oldId, long newId) {
     LongUnaryOperator replace = id -> id == oldId ? newId : id;
     return EMPTY.addGrants(
@@ -91,7 +102,7 @@ public record Acl(List<Grant> grants) {
             .toList());
   }
 
-  boolean refersToRole(long roleId) {
+  public boolean refersToRole(long roleId) {
     return grants.stream()
         .anyMatch(grant -> grant.granteeId == roleId || grant.grantorId == roleId);
   }

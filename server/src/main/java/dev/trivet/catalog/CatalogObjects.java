@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +33,19 @@ public interface CatalogObjects {
   }
 
   default Optional<CatalogObject> findObject(long id) {
-    return streamObjects().filter(object -> object.id() == id).findAny();
+    return findById(
+        id,
+        List.of(
+            List.of(database()),
+            database().schemas(),
+            PredefinedRoles.ALL,
+            users().values(),
+            tables().values(),
+            views().values()));
   }
 
   default Optional<StoredRelation> findRelation(long id) {
-    return streamRelations().filter(relation -> relation.id() == id).findAny();
+    return findById(id, List.of(tables().values(), views().values()));
   }
 
   default Optional<StoredRelation> findRelation(long schemaId, String name) {
@@ -46,7 +55,7 @@ public interface CatalogObjects {
   }
 
   default Optional<User> findRole(long id) {
-    return streamRoles().filter(role -> role.id() == id).findAny();
+    return findById(id, List.of(PredefinedRoles.ALL, users().values()));
   }
 
   default Optional<User> findRole(String name) {
@@ -64,5 +73,18 @@ public interface CatalogObjects {
         .filter(view -> view.dependencyIds().contains(relationId))
         .sorted(Comparator.comparing(View::name))
         .toList();
+  }
+
+  /** A statement on all tables calls this for each, so it avoids the overhead of a stream. */
+  private static <T extends CatalogObject> Optional<T> findById(
+      long id, List<Collection<? extends T>> groups) {
+    for (Collection<? extends T> group : groups) {
+      for (T object : group) {
+        if (object.id() == id) {
+          return Optional.of(object);
+        }
+      }
+    }
+    return Optional.empty();
   }
 }

@@ -1,6 +1,7 @@
 package dev.trivet.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,10 @@ public sealed interface ObjectEdit {
 
   record EditDefaultAcl(DefaultAcl.Scope scope, AclEdit edit) implements ObjectEdit {}
 
-  /** Removes every grant to a role and those that depend on one, and its default privileges. */
-  record RevokeAll(long roleId) implements ObjectEdit {}
+  /**
+   * Removes a role's default privileges, and its grants on those of {@code objectIds} that exist.
+   */
+  record RevokeAll(long roleId, List<Long> objectIds) implements ObjectEdit {}
 
   record GrantRole(long roleId, long memberId, boolean adminOption) implements ObjectEdit {}
 

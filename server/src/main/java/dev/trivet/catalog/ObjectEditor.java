@@ -67,7 +67,7 @@ final class ObjectEditor implements CatalogObjects {
           database =
               database.withDefaultAcl(
                   scope, editAcl(database.getDefaultAcl(scope), scope.ownerId(), aclEdit));
-      case ObjectEdit.RevokeAll(long roleId) -> revokeAll(roleId);
+      case ObjectEdit.RevokeAll revoke -> revokeAll(revoke.roleId(), revoke.objectIds());
       case ObjectEdit.GrantRole grant ->
           grantRole(getRole(grant.roleId()), getRole(grant.memberId()), grant.adminOption());
       case ObjectEdit.RevokeRole(long roleId, long memberId, boolean onlyAdminOption) ->
@@ -230,15 +230,19 @@ final class ObjectEditor implements CatalogObjects {
         .forEach(this::getRole);
   }
 
-  private void revokeAll(long roleId) {
-    for (CatalogObject object : streamObjects().toList()) {
-      if (object.getOwnerId() != roleId && object.getAcl().refersToRole(roleId)) {
-        editProperties(
-            object,
-            old ->
-                old.withAcl(
-                    object.getAcl().removeGrantee(roleId).removeAbandonedGrants(old.ownerId())));
-      }
+  private void revokeAll(long roleId, List<Long> objectIds) {
+    for (long objectId : objectIds) {
+      findObject(objectId)
+          .ifPresent(
+              object ->
+                  editProperties(
+                      object,
+                      old ->
+                          old.withAcl(
+                              object
+                                  .getAcl()
+                                  .removeGrantee(roleId)
+                                  .removeAbandonedGrants(old.ownerId()))));
     }
     for (DefaultAcl entry : database.defaultAcls()) {
       DefaultAcl.Scope scope = entry.scope();

@@ -64,9 +64,11 @@ final class RoleRights {
         };
   }
 
-  /** Returns the role in whose name this one can grant {@code privilege}, if there is one. */
+  /**
+   * Returns the nearest role in whose name this one can grant {@code privilege}, if there is one.
+   */
   Optional<Long> findGrantorId(CatalogObject object, Privilege privilege) {
-    if (hasPrivilege(object, Privilege.OWN)) {
+    if (role.superuser()) {
       return Optional.of(object.getOwnerId());
     }
     Set<Long> holderIds =
@@ -74,7 +76,9 @@ final class RoleRights {
             .filter(grant -> grant.grantable() && grant.privilege() == privilege)
             .map(Acl.Grant::granteeId)
             .collect(Collectors.toSet());
-    return inheritedRoles.keySet().stream().filter(holderIds::contains).findFirst();
+    return inheritedRoles.keySet().stream()
+        .filter(id -> id == object.getOwnerId() || holderIds.contains(id))
+        .findFirst();
   }
 
   /** Unlike {@link Privilege#MEMBER}, this does not hold for a superuser as such. */

@@ -3,6 +3,7 @@ package dev.trivet.pgcatalog;
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.User;
 import dev.trivet.columnar.DataType;
 import dev.trivet.storage.TableLayout.ColumnLayout;
 import java.util.Arrays;
@@ -36,6 +37,9 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
           objects.streamRelations().flatMap(relation -> describeGrants(relation, true));
       case "role_table_grants" ->
           objects.streamRelations().flatMap(relation -> describeGrants(relation, false));
+      case "enabled_roles" ->
+          streamEnabledRoles().map(role -> new CatalogRow().setValue("role_name", role.name()));
+      case "applicable_roles" -> streamEnabledRoles().flatMap(this::describeMemberships);
       case "character_sets" -> Stream.of(new CatalogRow());
       default -> Stream.empty();
     };
@@ -78,6 +82,20 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
                                 .setValue(
                                     "with_hierarchy",
                                     grant.privilege() == Privilege.SELECT ? "YES" : "NO")));
+  }
+
+  private Stream<User> streamEnabledRoles() {
+    return objects.streamRoles().filter(role -> isEnabledRole(role.id()));
+  }
+
+  private Stream<CatalogRow> describeMemberships(User member) {
+    return member.memberships().stream()
+        .map(
+            grant ->
+                new CatalogRow()
+                    .setValue("grantee", member.name())
+                    .setValue("role_name", objects.getRoleName(grant.roleId()))
+                    .setValue("is_grantable", grant.adminOption() ? "YES" : "NO"));
   }
 
   private boolean isEnabledRole(long roleId) {

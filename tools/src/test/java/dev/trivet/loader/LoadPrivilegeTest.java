@@ -11,17 +11,18 @@ class LoadPrivilegeTest extends LoadTestBase {
   @Test
   void needsInsertAndForAReplacementTruncate() throws IOException, SQLException {
     client.execute(
-        "CREATE USER file_loader PASSWORD 'secret'; CREATE TABLE guarded AS SELECT 1 AS id");
+        "CREATE USER file_loader PASSWORD 'secret'; CREATE TABLE granted_load AS SELECT 1 AS id");
     String url = cluster.getUrl().replaceFirst("//.*@", "//file_loader:secret@");
     Path file = writeParquet("rows", "SELECT 2 AS id", "");
-    assertThat(runLoad(url, 1, "guarded", file)).contains("permission denied for table guarded");
-    client.execute("GRANT INSERT ON guarded TO file_loader");
-    runLoad(url, 0, "guarded", file);
-    assertThat(runLoad(url, 1, "guarded", "--replace", file))
-        .contains("permission denied for table guarded");
-    client.assertRows("TABLE guarded ORDER BY id", "1", "2");
-    client.execute("GRANT TRUNCATE ON guarded TO file_loader");
-    runLoad(url, 0, "guarded", "--replace", file);
-    client.assertRows("TABLE guarded", "2");
+    assertThat(runLoad(url, 1, "granted_load", file))
+        .contains("permission denied for table granted_load");
+    client.execute("GRANT INSERT ON granted_load TO file_loader");
+    runLoad(url, 0, "granted_load", file);
+    assertThat(runLoad(url, 1, "granted_load", "--replace", file))
+        .contains("permission denied for table granted_load");
+    client.assertRows("TABLE granted_load ORDER BY id", "1", "2");
+    client.execute("GRANT TRUNCATE ON granted_load TO file_loader");
+    runLoad(url, 0, "granted_load", "--replace", file);
+    client.assertRows("TABLE granted_load", "2");
   }
 }

@@ -84,6 +84,16 @@ class PrivilegeTest extends SqlClientTestBase {
   }
 
   @Test
+  void formerTextOfAViewDoesNotGetTheRightsOfItsNewOwner() throws SQLException {
+    user.execute(addPrefix("CREATE VIEW @view AS TABLE @table; GRANT SELECT ON @view TO PUBLIC"));
+    user.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    client.execute(
+        addPrefix(
+            "CREATE OR REPLACE VIEW @view AS TABLE @table LIMIT 0; ALTER VIEW @view OWNER TO CURRENT_USER"));
+    user.assertError(addPrefix("TABLE @view"), "42501");
+  }
+
+  @Test
   void roleThatHasGainedATableIsNotDropped() throws SQLException {
     client.execute(addPrefix("BEGIN; DROP USER @user"));
     user.execute(addPrefix("CREATE TABLE @own (id int)"));

@@ -5,13 +5,10 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
-import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
-import dev.trivet.catalog.User;
-import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.StorageMessages.DiscardStagedRows;
@@ -130,6 +127,10 @@ public final class Transaction implements AutoCloseable {
     getReadSet().requireReadRelation(name);
   }
 
+  public ObjectChanges getObjectChanges() {
+    return new ObjectChanges(this, getReadSet());
+  }
+
   public LabeledLoads getLabeledLoads() {
     return labeledLoads;
   }
@@ -144,9 +145,13 @@ public final class Transaction implements AutoCloseable {
 
   /** Drops a table and, with {@code cascade}, the views that depend on it. */
   public void dropTable(long tableId, boolean cascade) {
+    stageChange(prepareTableDrop(tableId, cascade));
+  }
+
+  Change prepareTableDrop(long tableId, boolean cascade) {
     getReadSet().requireRows(tableId);
     readSet.findCommittedName(tableId).ifPresent(readSet::requireRelationAndDependents);
-    stageChange(new Change.DropTable(tableId, cascade));
+    return new Change.DropTable(tableId, cascade);
   }
 
   public void truncateTable(long tableId) {
@@ -176,60 +181,6 @@ public final class Transaction implements AutoCloseable {
     getReadSet().requireRows(tableId);
     requireReadRelation(newName);
     alterTable(tableId, new Change.RenameTable(tableId, newName));
-  }
-
-  public void createView(View view, boolean replace) {
-    view.dependencyIds().forEach(this::requireRelation);
-    if (replace) {
-      requireViewAndDependents(view);
-    }
-    stageChange(new Change.CreateView(view, replace));
-  }
-
-  public void dropView(View view, boolean cascade) {
-    requireViewAndDependents(view);
-    stageChange(new Change.DropView(view.name(), cascade));
-  }
-
-  public void renameView(View view, String newName) {
-    requireViewAndDependents(view);
-    requireReadRelation(newName);
-    editObjects(List.of(new ObjectEdit.RenameView(view.id(), newName)));
-  }
-
-  public void editObjects(List<? extends ObjectEdit> edits) {
-    if (!edits.isEmpty()) {
-      stageChange(new Change.EditObjects(List.copyOf(edits)));
-    }
-  }
-
-  /** Fails the commit if another transaction alters, replaces or drops the relation. */
-  public void requireRelation(long relationId) {
-    getReadSet().findCommittedName(relationId).ifPresent(readSet::requireRelation);
-  }
-
-  /** Fails the commit if another transaction changes the owner of the object. */
-  public void requireOwner(long objectId) {
-    getCommittedState()
-        .findObject(objectId)
-        .ifPresent(
-            object -> addPrecondition(new Precondition.SameOwner(objectId, object.getOwnerId())));
-  }
-
-  private void requireViewAndDependents(View view) {
-    readSet.requireRelationAndDependents(
-        getReadSet().findCommittedName(view.id()).orElse(view.name()));
-  }
-
-  /** Creates a user or, with {@code replace}, alters an existing one. */
-  public void putUser(User user, boolean replace) {
-    getReadSet().requireUser(user.name());
-    stageChange(new Change.PutUser(user, replace));
-  }
-
-  public void dropUser(String name) {
-    getReadSet().requireUser(name);
-    stageChange(new Change.DropUser(name));
   }
 
   /**
@@ -484,12 +435,19 @@ public final class Transaction implements AutoCloseable {
     return hasNewDeletions;
   }
 
-  private void stageChange(Change change) {
-    try (CatalogSnapshot snapshot = openSnapshot(_ -> {})) {
-      CatalogState _ = snapshot.getState().applyChanges(List.of(change));
+  void stageChange(Change change) {
+    stageChanges(List.of(change));
+  }
+
+  void stageChanges(List<Change> changes) {
+    if (changes.isEmpty()) {
+      return;
     }
-    stagedChanges.add(() -> change);
-    definitionChanges.add(change);
+    try (CatalogSnapshot snapshot = openSnapshot(_ -> {})) {
+      CatalogState _ = snapshot.getState().applyChanges(changes);
+    }
+    changes.forEach(change -> stagedChanges.add(() -> change));
+    definitionChanges.addAll(changes);
     openGroups.clear();
   }
 

@@ -25,6 +25,8 @@ public record AlterOwnerHandler(Statement.AlterOwner alter) implements Definitio
     CatalogObject object = context.getResolver().getObject(alter.kind(), alter.name());
     User owner = context.resolveRole(alter.owner());
     context.getAccess().checkOwnerChange(object, owner);
-    transaction.editObjects(List.of(new ObjectEdit.SetOwner(object.id(), owner.id())));
+    transaction
+        .getObjectChanges()
+        .editObjects(List.of(new ObjectEdit.SetOwner(object.id(), owner.id())));
   }
 }

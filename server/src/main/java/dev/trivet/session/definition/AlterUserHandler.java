@@ -1,6 +1,8 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.User;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.ast.Statement;
 import java.util.Objects;
@@ -31,11 +33,17 @@ public record AlterUserHandler(Statement.AlterUser alter) implements DefinitionH
     }
     boolean isSessionUser = user.name().equals(context.getUserName());
     if (isSessionUser && Boolean.FALSE.equals(options.superuser())) {
-      throw UserChanges.createSelfError("remove SUPERUSER from");
+      throw createSelfError("remove SUPERUSER from");
     }
     if (isSessionUser && Boolean.TRUE.equals(options.noLogin())) {
-      throw UserChanges.createSelfError("remove LOGIN from");
+      throw createSelfError("remove LOGIN from");
     }
-    transaction.putUser(UserChanges.applyOptions(user, options), true);
+    transaction.getObjectChanges().putUser(UserChanges.applyOptions(user, options), true);
+  }
+
+  /** The refusal keeps the cluster from losing its last superuser by accident. */
+  private static TrivetException createSelfError(String action) {
+    return new TrivetException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot " + action + " the current user");
   }
 }

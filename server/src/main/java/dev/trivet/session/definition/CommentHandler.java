@@ -34,7 +34,7 @@ public record CommentHandler(Statement.Comment comment) implements DefinitionHan
               .get(
                   TableDefinitions.findColumnIndexes(relation, List.of(comment.columnName()))
                       .getFirst());
-      transaction.requireRelation(relation.id());
+      transaction.getObjectChanges().requireRelation(relation.id());
     } else {
       CatalogObject _ = NameResolver.requireKind(object, comment.kind());
     }
@@ -50,7 +50,8 @@ public record CommentHandler(Statement.Comment comment) implements DefinitionHan
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "the comment exceeds the limit of " + MAX_TEXT_LENGTH + " characters");
     }
-    transaction.editObjects(
-        List.of(new ObjectEdit.SetComment(object.id(), columnName, comment.text())));
+    transaction
+        .getObjectChanges()
+        .editObjects(List.of(new ObjectEdit.SetComment(object.id(), columnName, comment.text())));
   }
 }

@@ -32,7 +32,7 @@ public record CreateUserHandler(Statement.CreateUser create) implements Definiti
     }
     User user =
         UserChanges.applyOptions(User.createRole(name, ObjectIds.createId()), create.options());
-    transaction.putUser(user, false);
+    transaction.getObjectChanges().putUser(user, false);
     if (user.verifier().isEmpty() && !user.noLogin()) {
       throw new TrivetException(SqlState.INVALID_PARAMETER_VALUE, "CREATE USER needs a PASSWORD");
     }

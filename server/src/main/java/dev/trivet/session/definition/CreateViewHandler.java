@@ -50,17 +50,19 @@ public record CreateViewHandler(Statement.CreateView create) implements Definiti
             .flatMap(inputId -> context.getSnapshot().getState().findRelation(inputId).stream())
             .sorted(Comparator.comparing(StoredRelation::name))
             .toList();
-    transaction.createView(
-        new View(
-            id,
-            existing == null ? Identifiers.truncateName(create.view().name()) : existing.name(),
-            properties,
-            create.queryText(),
-            columnNames,
-            inputs.stream().map(StoredRelation::name).toList(),
-            inputs.stream().map(StoredRelation::id).toList(),
-            context.getTimeZone().getId(),
-            Map.of()),
-        create.orReplace());
+    transaction
+        .getObjectChanges()
+        .createView(
+            new View(
+                id,
+                existing == null ? Identifiers.truncateName(create.view().name()) : existing.name(),
+                properties,
+                create.queryText(),
+                columnNames,
+                inputs.stream().map(StoredRelation::name).toList(),
+                inputs.stream().map(StoredRelation::id).toList(),
+                context.getTimeZone().getId(),
+                Map.of()),
+            create.orReplace());
   }
 }

@@ -45,13 +45,15 @@ public record DefaultPrivilegesHandler(Statement.AlterDefaultPrivileges alter)
           edits.createEdit(
               edits.listPrivileges(alter.kind()).stream()
                   .collect(Collectors.toMap(privilege -> privilege, _ -> ownerId)));
-      transaction.editObjects(
-          schemaIds.stream()
-              .map(
-                  schemaId ->
-                      new ObjectEdit.EditDefaultAcl(
-                          new DefaultAcl.Scope(ownerId, schemaId, alter.kind()), edit))
-              .toList());
+      transaction
+          .getObjectChanges()
+          .editObjects(
+              schemaIds.stream()
+                  .map(
+                      schemaId ->
+                          new ObjectEdit.EditDefaultAcl(
+                              new DefaultAcl.Scope(ownerId, schemaId, alter.kind()), edit))
+                  .toList());
     }
   }
 }

@@ -1,12 +1,15 @@
 package dev.trivet.session.definition;
 
+import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.StoredRelation;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Statement;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -32,8 +35,29 @@ public record DropOwnedHandler(Statement.DropOwned drop) implements DefinitionHa
             .filter(relation -> roleIds.contains(relation.getOwnerId()))
             .sorted(Comparator.comparing(StoredRelation::name))
             .toList();
-    relations.forEach(relation -> transaction.requireOwner(relation.id()));
+    relations.forEach(relation -> transaction.getObjectChanges().requireOwner(relation.id()));
     new RelationChanges(context, transaction).dropRelations(relations, drop.cascade());
-    transaction.editObjects(roleIds.stream().map(ObjectEdit.RevokeAll::new).toList());
+    transaction
+        .getObjectChanges()
+        .editObjects(roleIds.stream().map(roleId -> createRevocation(roleId, context)).toList());
+  }
+
+  /** Membership in a role gives no right to revoke what other owners have granted to it. */
+  private static ObjectEdit createRevocation(long roleId, DefinitionContext context) {
+    List<Long> objectIds = new ArrayList<>();
+    for (CatalogObject object : context.getSnapshot().getState().streamObjects().toList()) {
+      if (object.getOwnerId() == roleId || !object.getAcl().refersToRole(roleId)) {
+        continue;
+      }
+      if (context.getAccess().hasPrivilege(object, Privilege.OWN)) {
+        context.getAccess().checkPrivilege(object, Privilege.OWN);
+        objectIds.add(object.id());
+      } else {
+        context.sendWarning(
+            SqlState.PRIVILEGE_NOT_REVOKED,
+            "no privileges could be revoked for \"" + object.name() + "\"");
+      }
+    }
+    return new ObjectEdit.RevokeAll(roleId, objectIds);
   }
 }

@@ -1,5 +1,7 @@
 package dev.trivet.session.definition;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.ast.Statement;
 
@@ -20,11 +22,12 @@ public record DropUserHandler(Statement.DropUser drop) implements DefinitionHand
     context.getAccess().checkSuperuser(getTag());
     for (String name : drop.names()) {
       if (name.equals(context.getUserName()) || name.equals(context.getAccess().getRole().name())) {
-        throw UserChanges.createSelfError("drop");
+        throw new TrivetException(SqlState.OBJECT_IN_USE, "cannot drop the current user");
       }
       if (!drop.ifExists() || context.getSnapshot().getState().findRole(name).isPresent()) {
-        transaction.dropUser(
-            UserChanges.requireStoredRole(context.getResolver().getRole(name)).name());
+        transaction
+            .getObjectChanges()
+            .dropUser(UserChanges.requireStoredRole(context.getResolver().getRole(name)).name());
       }
     }
   }

@@ -30,17 +30,19 @@ public record GrantHandler(Statement.Grant grant) implements DefinitionHandler {
         .forEach(object -> objects.put(object.id(), object));
     PrivilegeEdits edits = PrivilegeEdits.resolveGrantees(grant.change(), context);
     // A new owner becomes the grantor of the former one's grants, which a REVOKE would then miss.
-    objects.keySet().forEach(transaction::requireOwner);
-    transaction.editObjects(
-        objects.values().stream()
-            .map(
-                object ->
-                    new ObjectEdit.EditAcl(
-                        object.id(),
-                        edits.createEdit(
-                            findGrantorIds(
-                                object, edits.listPrivileges(object.getKind()), context))))
-            .toList());
+    objects.keySet().forEach(transaction.getObjectChanges()::requireOwner);
+    transaction
+        .getObjectChanges()
+        .editObjects(
+            objects.values().stream()
+                .map(
+                    object ->
+                        new ObjectEdit.EditAcl(
+                            object.id(),
+                            edits.createEdit(
+                                findGrantorIds(
+                                    object, edits.listPrivileges(object.getKind()), context))))
+                .toList());
   }
 
   private Stream<? extends CatalogObject> streamObjects(

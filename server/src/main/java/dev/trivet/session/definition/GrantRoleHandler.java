@@ -56,6 +56,6 @@ public record GrantRoleHandler(Statement.GrantRole grant) implements DefinitionH
                 : new ObjectEdit.GrantRole(role.id(), member.id(), grant.adminOption()));
       }
     }
-    transaction.editObjects(edits);
+    transaction.getObjectChanges().editObjects(edits);
   }
 }

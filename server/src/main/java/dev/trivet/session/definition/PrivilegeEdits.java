@@ -21,10 +21,7 @@ record PrivilegeEdits(Statement.PrivilegeChange change, List<Long> granteeIds) {
 
   static PrivilegeEdits resolveGrantees(
       Statement.PrivilegeChange change, DefinitionContext context) {
-    if (!change.revoke() && change.grantOption() && change.grantees().contains(PUBLIC)) {
-      throw new TrivetException(
-          SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
-    }
+
     return new PrivilegeEdits(
         change,
         change.grantees().stream()
@@ -48,6 +45,13 @@ record PrivilegeEdits(Statement.PrivilegeChange change, List<Long> granteeIds) {
   }
 
   AclEdit createEdit(Map<Privilege, Long> grantorIds) {
+    if (!change.revoke()
+        && change.grantOption()
+        && change.grantees().contains(PUBLIC)
+        && !grantorIds.isEmpty()) {
+      throw new TrivetException(
+          SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
+    }
     List<Acl.Grant> grants = new ArrayList<>();
     for (long granteeId : granteeIds) {
       grantorIds.forEach(

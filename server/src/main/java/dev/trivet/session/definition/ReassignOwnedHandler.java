@@ -31,9 +31,13 @@ public record ReassignOwnedHandler(Statement.ReassignOwned reassign) implements 
             .toList();
     for (CatalogObject object : objects) {
       context.getAccess().checkOwnerChange(object, owner);
-      transaction.requireOwner(object.id());
+      transaction.getObjectChanges().requireOwner(object.id());
     }
-    transaction.editObjects(
-        objects.stream().map(object -> new ObjectEdit.SetOwner(object.id(), owner.id())).toList());
+    transaction
+        .getObjectChanges()
+        .editObjects(
+            objects.stream()
+                .map(object -> new ObjectEdit.SetOwner(object.id(), owner.id()))
+                .toList());
   }
 }

@@ -5,8 +5,6 @@ import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
-import dev.trivet.catalog.Table;
-import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
@@ -64,12 +62,7 @@ public record RelationChanges(DefinitionContext context, Transaction transaction
     List<StoredRelation> ordered = new ArrayList<>();
     relations.forEach(relation -> addAfterDependents(relation, visitedIds, ordered));
     ordered.removeIf(relation -> !droppedIds.contains(relation.id()));
-    for (StoredRelation relation : ordered) {
-      switch (relation) {
-        case Table table -> transaction.dropTable(table.id(), cascade);
-        case View view -> transaction.dropView(view, cascade);
-      }
-    }
+    transaction.getObjectChanges().dropRelations(ordered, cascade);
   }
 
   private void addAfterDependents(

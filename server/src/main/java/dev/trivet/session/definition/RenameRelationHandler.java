@@ -31,7 +31,7 @@ public record RenameRelationHandler(Statement.RenameRelation rename) implements 
       case Table table ->
           transaction.renameTable(
               NameResolver.requireKind(table, rename.kind()).id(), rename.newName());
-      case View view -> transaction.renameView(view, rename.newName());
+      case View view -> transaction.getObjectChanges().renameView(view, rename.newName());
     }
   }
 }

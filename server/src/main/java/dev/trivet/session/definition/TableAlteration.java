@@ -70,7 +70,7 @@ final class TableAlteration {
         throw createViewError("drop column \"%s\" of".formatted(drop.name()), table, view);
       }
       if (context.getSnapshot().findView(view.name()).isPresent()) {
-        transaction.dropView(view, true);
+        transaction.getObjectChanges().dropRelations(List.of(view), true);
         applyChange(new Change.DropView(view.name(), true));
       }
     }
@@ -101,7 +101,7 @@ final class TableAlteration {
   }
 
   private void replaceView(View view) {
-    transaction.createView(view, true);
+    transaction.getObjectChanges().createView(view, true);
     applyChange(new Change.CreateView(view, true));
   }
 

@@ -44,12 +44,6 @@ final class UserChanges {
     return new TrivetException(SqlState.RESERVED_NAME, "role name \"" + name + "\" is reserved");
   }
 
-  /** The refusal keeps the cluster from losing its last superuser by accident. */
-  static TrivetException createSelfError(String action) {
-    return new TrivetException(
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "cannot " + action + " the current user");
-  }
-
   /** psql's {@code \password} sends a verifier, so that the password never leaves the client. */
   private static String createVerifier(String password) {
     if (password.isEmpty()) {

@@ -43,7 +43,9 @@ record ViewReplacement(DefinitionContext context, View previous) {
           .findDependents(previous.id())
           .forEach(
               reader ->
-                  transaction.createView(reader.pinColumns(previous.id(), previousCount), true));
+                  transaction
+                      .getObjectChanges()
+                      .createView(reader.pinColumns(previous.id(), previousCount), true));
     }
   }
 

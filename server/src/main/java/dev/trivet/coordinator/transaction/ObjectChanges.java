@@ -1,0 +1,87 @@
+package dev.trivet.coordinator.transaction;
+
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.ObjectEdit;
+import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.View;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Stages a transaction's changes of views, roles and object properties, with their preconditions.
+ */
+public final class ObjectChanges {
+  private final Transaction transaction;
+  private final ReadSet readSet;
+
+  ObjectChanges(Transaction transaction, ReadSet readSet) {
+    this.transaction = transaction;
+    this.readSet = readSet;
+  }
+
+  /** Drops {@code relations} in their order. */
+  public void dropRelations(List<StoredRelation> relations, boolean cascade) {
+    List<Change> changes = new ArrayList<>();
+    for (StoredRelation relation : relations) {
+      if (relation instanceof View view) {
+        requireViewAndDependents(view);
+        changes.add(new Change.DropView(view.name(), cascade));
+      } else {
+        changes.add(transaction.prepareTableDrop(relation.id(), cascade));
+      }
+    }
+    transaction.stageChanges(changes);
+  }
+
+  public void createView(View view, boolean replace) {
+    view.dependencyIds().forEach(this::requireRelation);
+    if (replace) {
+      requireViewAndDependents(view);
+    }
+    transaction.stageChange(new Change.CreateView(view, replace));
+  }
+
+  public void renameView(View view, String newName) {
+    requireViewAndDependents(view);
+    readSet.requireReadRelation(newName);
+    editObjects(List.of(new ObjectEdit.RenameView(view.id(), newName)));
+  }
+
+  public void editObjects(List<? extends ObjectEdit> edits) {
+    if (!edits.isEmpty()) {
+      transaction.stageChange(new Change.EditObjects(List.copyOf(edits)));
+    }
+  }
+
+  /** Fails the commit if another transaction alters, replaces or drops the relation. */
+  public void requireRelation(long relationId) {
+    readSet.findCommittedName(relationId).ifPresent(readSet::requireRelation);
+  }
+
+  /** Fails the commit if another transaction changes the owner of the object. */
+  public void requireOwner(long objectId) {
+    readSet
+        .getStatementState()
+        .findObject(objectId)
+        .ifPresent(
+            object ->
+                readSet.addPrecondition(new Precondition.SameOwner(objectId, object.getOwnerId())));
+  }
+
+  /** Creates a user or, with {@code replace}, alters an existing one. */
+  public void putUser(User user, boolean replace) {
+    readSet.requireUser(user.name());
+    transaction.stageChange(new Change.PutUser(user, replace));
+  }
+
+  public void dropUser(String name) {
+    readSet.requireUser(name);
+    transaction.stageChange(new Change.DropUser(name));
+  }
+
+  private void requireViewAndDependents(View view) {
+    readSet.requireRelationAndDependents(readSet.findCommittedName(view.id()).orElse(view.name()));
+  }
+}
