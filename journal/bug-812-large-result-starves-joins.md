@@ -13,6 +13,8 @@ and mirrored the result with the priority of control messages, which outranks ev
 | Small grants borrow headroom, and others evict stored outputs | 25.8 s | 179 |
 | Also, the fetch has its query's rank and the mirror the share of loads | 0.72 s | 303 |
 
+A second run of the last row, at a load average of over 500 on 32 cores, had one join of 1.9 s among 274, which is 14 times its baseline.
+
 | Rejected without a trial | Why |
 |---|---|
 | A cap on resident results | It slows a query that runs alone. |

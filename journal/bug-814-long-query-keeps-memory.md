@@ -5,7 +5,7 @@
 | The self-join | Cause | Before | With the fix |
 |---|---|---|---|
 | On `product_id`, predicted to take hours and 36 of 38 MB | q02 stayed queued, because its 9 MB did not fit. | Canceled after 45 s | 2.4 s |
-| On `basket_id`, predicted to take 1.4 to 2.8 s, but far longer | If both plans fit, q02 started, found the pool full and spilled 38 MB. | 8.6 to 26 s | see below |
+| On `basket_id`, predicted to take 1.4 to 2.8 s, but far longer | If both plans fit, q02 started, found the pool full and spilled 38 MB. | 8.6 to 26 s | 2.4 to 7.0 s (six runs), or 13 to 14 s if it was queued first (four); no spill |
 
 **Fix.** The leader tells each query which others it may preempt ([the rule](../docs/load.md#beside-a-much-longer-query)), and admits it
 as if their memory were free. A worker ends such an attempt only when it refuses the short query memory, with the restart that loads
