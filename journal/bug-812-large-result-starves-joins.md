@@ -13,7 +13,9 @@ and mirrored the result with the priority of control messages, which outranks ev
 | Small grants borrow headroom, and others evict stored outputs | 25.8 s | 179 |
 | Also, the fetch has its query's rank and the mirror the share of loads | 0.72 s | 303 |
 
-A second run of the last row, at a load average of over 500 on 32 cores, had one join of 1.9 s among 274, which is 14 times its baseline.
+Four further runs of the last row had load averages of 400 to 580 on 32 cores. In three, exactly one of about 270 joins took 1.9 to 2.4 s, or
+13 to 21 times its baseline. The cause is unknown. The fourth used `EXPLAIN ANALYZE`: its two slowest joins took 1 s, near the end of the
+large query, and neither in planning nor in the queue.
 
 | Rejected without a trial | Why |
 |---|---|
