@@ -1,6 +1,6 @@
 package dev.trivet.exchange;
 
-import java.nio.ByteBuffer;
+import dev.trivet.io.BigEndian;
 
 /**
  * The header of an exchange message.
@@ -27,7 +27,12 @@ record Header(
   static final int GRANTED = -1;
 
   private static final Kind[] KINDS = Kind.values();
-  private static final int FIXED_BYTES = 2 + 4 * Integer.BYTES;
+  private static final int CHANNEL_OFFSET = Byte.BYTES;
+  private static final int SOURCE_OFFSET = CHANNEL_OFFSET + Integer.BYTES;
+  private static final int TARGET_OFFSET = SOURCE_OFFSET + Integer.BYTES;
+  private static final int FINAL_COUNT_OFFSET = TARGET_OFFSET + Integer.BYTES;
+  private static final int BATCH_SIZE_OFFSET = FINAL_COUNT_OFFSET + Integer.BYTES;
+  private static final int FIXED_BYTES = BATCH_SIZE_OFFSET + Byte.BYTES;
 
   enum Kind {
     /** Blocks. The values are credits (see {@link Messenger}). */
@@ -44,27 +49,32 @@ record Header(
   }
 
   static Header decode(byte[] bytes) {
-    ByteBuffer input = ByteBuffer.wrap(bytes);
     int[] values = new int[(bytes.length - FIXED_BYTES) / Integer.BYTES];
-    Header header =
-        new Header(
-            KINDS[input.get()],
-            input.getInt(),
-            input.getInt(),
-            input.getInt(),
-            input.getInt(),
-            input.get(),
-            values);
-    input.asIntBuffer().get(values);
-    return header;
+    for (int i = 0; i < values.length; i++) {
+      values[i] = BigEndian.readInt(bytes, FIXED_BYTES + i * Integer.BYTES);
+    }
+    return new Header(
+        KINDS[bytes[0]],
+        BigEndian.readInt(bytes, CHANNEL_OFFSET),
+        BigEndian.readInt(bytes, SOURCE_OFFSET),
+        BigEndian.readInt(bytes, TARGET_OFFSET),
+        BigEndian.readInt(bytes, FINAL_COUNT_OFFSET),
+        bytes[BATCH_SIZE_OFFSET],
+        values);
   }
 
   byte[] encode() {
-    ByteBuffer output = ByteBuffer.allocate(FIXED_BYTES + values.length * Integer.BYTES);
-    output.put((byte) kind.ordinal());
-    output.putInt(channelId).putInt(source).putInt(target).putInt(finalCount);
-    output.put((byte) creditBatchSize).asIntBuffer().put(values);
-    return output.array();
+    byte[] bytes = new byte[FIXED_BYTES + values.length * Integer.BYTES];
+    bytes[0] = (byte) kind.ordinal();
+    BigEndian.writeInt(bytes, CHANNEL_OFFSET, channelId);
+    BigEndian.writeInt(bytes, SOURCE_OFFSET, source);
+    BigEndian.writeInt(bytes, TARGET_OFFSET, target);
+    BigEndian.writeInt(bytes, FINAL_COUNT_OFFSET, finalCount);
+    bytes[BATCH_SIZE_OFFSET] = (byte) creditBatchSize;
+    for (int i = 0; i < values.length; i++) {
+      BigEndian.writeInt(bytes, FIXED_BYTES + i * Integer.BYTES, values[i]);
+    }
+    return bytes;
   }
 
   boolean hasCredits() {

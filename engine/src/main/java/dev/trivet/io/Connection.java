@@ -3,7 +3,6 @@ package dev.trivet.io;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.CorruptedFrameException;
@@ -14,6 +13,7 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +33,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private static final char SCOPE_SEPARATOR = '\n';
 
   private final Network network;
-  private final Channel channel;
+  private final DirectSocketChannel channel;
   private final FrameCodec codec;
   private final boolean dialed;
   private final Future<?> handshakeTimeout;
@@ -46,7 +46,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private String closeReason = "the connection was closed";
 
   /** Creates the handler of a socket that dials {@code peer}, or of an accepted one if null. */
-  Connection(Network network, Channel channel, FrameCodec codec, @Nullable Peer peer) {
+  Connection(Network network, DirectSocketChannel channel, FrameCodec codec, @Nullable Peer peer) {
     this.network = network;
     this.channel = channel;
     this.codec = codec;
@@ -95,6 +95,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    receiveFrame(frame);
+  }
+
+  private void receiveFrame(Frame frame) {
     if (!channel.isActive()) {
       return;
     }
@@ -224,6 +228,10 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     expectedHandshake = null;
     handshakeTimeout.cancel(false);
     codec.allowLargeFrames();
+    if (!usesTls()) {
+      Consumer<Frame> frameHandler = this::receiveFrame;
+      sendQueue.setOutput(channel.bypassPipeline(input -> codec.decodeFrames(input, frameHandler)));
+    }
     authenticatedPeer.attachConnection(this);
   }
 
@@ -242,8 +250,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void startTls(SslHandler handler) {
-    // The handler keeps partial records, so it must get copies of the shared read buffer.
-    channel.pipeline().addFirst(SharedReadBuffer.createCopyingHandler(), handler);
+    channel.pipeline().addFirst(handler);
   }
 
   private boolean usesTls() {

@@ -11,6 +11,7 @@ final class FaultyWire {
   private final Clock clock;
   private final List<HeldFrame> heldFrames = new ArrayList<>();
   private volatile NetworkFault fault = NetworkFault.NONE;
+  private volatile boolean hasFault;
 
   FaultyWire(Clock clock) {
     this.clock = clock;
@@ -20,10 +21,15 @@ final class FaultyWire {
     List<HeldFrame> released;
     synchronized (this) {
       fault = newFault;
+      hasFault = !newFault.equals(NetworkFault.NONE);
       released = List.copyOf(heldFrames);
       heldFrames.clear();
     }
     released.forEach(held -> passFrame(held.peer, held.frame, held.outbound, held.delivery));
+  }
+
+  boolean hasFault() {
+    return hasFault;
   }
 
   /** Runs {@code delivery} now, after a delay, or when the cut ends. */

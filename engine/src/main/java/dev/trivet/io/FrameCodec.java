@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * Encodes frames, and decodes those of one connection. The decoder copies its input straight into
@@ -18,7 +19,10 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
   private static final int MAX_HANDSHAKE_FRAME_BYTES = 1024;
   private static final Frame.Type[] TYPES = Frame.Type.values();
   private static final int TYPE_OFFSET = Integer.BYTES;
-  private static final int NAME_LENGTH_OFFSET = Frame.HEADER_BYTES - Integer.BYTES - Short.BYTES;
+  private static final int ID_OFFSET = TYPE_OFFSET + Byte.BYTES;
+  private static final int CONTEXT_OFFSET = ID_OFFSET + Long.BYTES;
+  private static final int PRIORITY_OFFSET = CONTEXT_OFFSET + Long.BYTES;
+  private static final int NAME_LENGTH_OFFSET = PRIORITY_OFFSET + Integer.BYTES;
   private static final int BODY_LENGTH_OFFSET = Frame.HEADER_BYTES - Integer.BYTES;
 
   /** The parts of the frame that is being read: its header, name, body and payload. */
@@ -26,27 +30,36 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
     new byte[Frame.HEADER_BYTES], Reply.NO_PAYLOAD, Reply.NO_PAYLOAD, Reply.NO_PAYLOAD
   };
 
-  private final ByteBuffer header = ByteBuffer.wrap(parts[0]);
+  private final byte[] header = parts[0];
   private int partIndex;
   private int partOffset;
   private int maxFrameBytes = MAX_HANDSHAKE_FRAME_BYTES;
   private boolean failed;
 
   static ByteBuf encode(Frame frame, ByteBufAllocator allocator) {
-    byte[] name = frame.name().getBytes(UTF_8);
-    int length = Frame.HEADER_BYTES + name.length + frame.body().length + frame.payload().length;
-    byte[] prefix = new byte[length - frame.payload().length];
-    ByteBuffer.wrap(prefix)
-        .putInt(length)
-        .put((byte) frame.type().ordinal())
-        .putLong(frame.id())
-        .putLong(frame.context())
-        .putInt(frame.encodedPriority())
-        .putShort((short) name.length)
-        .putInt(frame.body().length)
-        .put(name)
-        .put(frame.body());
-    return allocator.ioBuffer(length).writeBytes(prefix).writeBytes(frame.payload());
+    byte[] prefix = encodePrefix(frame);
+    return allocator
+        .ioBuffer(prefix.length + frame.payload().length)
+        .writeBytes(prefix)
+        .writeBytes(frame.payload());
+  }
+
+  /** Returns the bytes that precede the payload. */
+  static byte[] encodePrefix(Frame frame) {
+    byte[] name = frame.name().isEmpty() ? Reply.NO_PAYLOAD : frame.name().getBytes(UTF_8);
+    byte[] body = frame.body();
+    byte[] prefix = new byte[Frame.HEADER_BYTES + name.length + body.length];
+    BigEndian.writeInt(prefix, 0, prefix.length + frame.payload().length);
+    prefix[TYPE_OFFSET] = (byte) frame.type().ordinal();
+    BigEndian.writeLong(prefix, ID_OFFSET, frame.id());
+    BigEndian.writeLong(prefix, CONTEXT_OFFSET, frame.context());
+    BigEndian.writeInt(prefix, PRIORITY_OFFSET, frame.encodedPriority());
+    prefix[NAME_LENGTH_OFFSET] = (byte) (name.length >> Byte.SIZE);
+    prefix[NAME_LENGTH_OFFSET + 1] = (byte) name.length;
+    BigEndian.writeInt(prefix, BODY_LENGTH_OFFSET, body.length);
+    System.arraycopy(name, 0, prefix, Frame.HEADER_BYTES, name.length);
+    System.arraycopy(body, 0, prefix, Frame.HEADER_BYTES + name.length, body.length);
+    return prefix;
   }
 
   /** Raises the size limit, which is small until the peer has authenticated. */
@@ -58,41 +71,46 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
     try {
-      while (!failed && fillPart(input)) {
-        if (partIndex == 0) {
-          allocateParts();
-        }
-        partOffset = 0;
-        if (++partIndex == parts.length) {
-          partIndex = 0;
-          context.fireChannelRead(takeFrame());
-        }
-      }
+      decodeFrames(input.nioBuffer(), context::fireChannelRead);
     } finally {
       input.release();
     }
   }
 
+  /** Consumes all of {@code input}, and passes on each frame that it completes. */
+  void decodeFrames(ByteBuffer input, Consumer<Frame> frameHandler) {
+    while (!failed && fillPart(input)) {
+      if (partIndex == 0) {
+        allocateParts();
+      }
+      partOffset = 0;
+      if (++partIndex == parts.length) {
+        partIndex = 0;
+        frameHandler.accept(takeFrame());
+      }
+    }
+  }
+
   /** Returns whether the current part is complete. */
-  private boolean fillPart(ByteBuf input) {
+  private boolean fillPart(ByteBuffer input) {
     byte[] part = parts[partIndex];
-    int byteCount = Math.min(input.readableBytes(), part.length - partOffset);
+    int byteCount = Math.min(input.remaining(), part.length - partOffset);
     if (byteCount > 0) {
-      input.readBytes(part, partOffset, byteCount);
+      input.get(part, partOffset, byteCount);
       partOffset += byteCount;
     }
     if (partIndex == 0 && partOffset >= Integer.BYTES) {
-      int length = header.getInt(0);
+      int length = BigEndian.readInt(header, 0);
       check(length >= Frame.HEADER_BYTES && length <= maxFrameBytes, "length", length);
     }
     return partOffset == part.length;
   }
 
   private void allocateParts() {
-    int typeIndex = Byte.toUnsignedInt(header.get(TYPE_OFFSET));
-    int nameLength = header.getChar(NAME_LENGTH_OFFSET);
-    int bodyLength = header.getInt(BODY_LENGTH_OFFSET);
-    int contentLength = header.getInt(0) - Frame.HEADER_BYTES;
+    int typeIndex = Byte.toUnsignedInt(header[TYPE_OFFSET]);
+    int nameLength = BigEndian.readInt(header, NAME_LENGTH_OFFSET) >>> Short.SIZE;
+    int bodyLength = BigEndian.readInt(header, BODY_LENGTH_OFFSET);
+    int contentLength = BigEndian.readInt(header, 0) - Frame.HEADER_BYTES;
     check(typeIndex < TYPES.length, "type", typeIndex);
     check(nameLength <= contentLength, "name length", nameLength);
     check(bodyLength >= 0 && bodyLength <= contentLength - nameLength, "body length", bodyLength);
@@ -102,13 +120,12 @@ final class FrameCodec extends ChannelInboundHandlerAdapter {
   }
 
   private Frame takeFrame() {
-    header.position(TYPE_OFFSET);
     Frame frame =
         new Frame(
-            TYPES[header.get()],
-            header.getLong(),
-            header.getLong(),
-            header.getInt(),
+            TYPES[header[TYPE_OFFSET]],
+            BigEndian.readLong(header, ID_OFFSET),
+            BigEndian.readLong(header, CONTEXT_OFFSET),
+            BigEndian.readInt(header, PRIORITY_OFFSET),
             parts[1].length == 0 ? "" : new String(parts[1], UTF_8),
             parts[2],
             parts[3]);

@@ -5,15 +5,15 @@ import dev.trivet.columnar.TrivetException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -77,7 +77,7 @@ final class Network implements AutoCloseable {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(NioServerSocketChannel.class)
+            .channelFactory((ChannelFactory<ServerChannel>) DirectSocketChannel.Acceptor::new)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
@@ -243,7 +243,11 @@ final class Network implements AutoCloseable {
     if (frame.type() == Frame.Type.MESSAGE && config.eventLoopCount() == 1) {
       moderator.onDataFrame();
     }
-    wire.passFrame(peer, frame, false, () -> dispatchFrame(peer, frame));
+    if (wire.hasFault()) {
+      wire.passFrame(peer, frame, false, () -> dispatchFrame(peer, frame));
+    } else {
+      dispatchFrame(peer, frame);
+    }
   }
 
   /** Runs {@code onReceived} after the frame's link time, if it has a payload. */
@@ -277,7 +281,11 @@ final class Network implements AutoCloseable {
 
   private void writeFrame(Peer peer, SendQueue.Entry entry) {
     link.countSentFrame(entry.frame());
-    wire.passFrame(peer, entry.frame(), true, () -> peer.write(entry));
+    if (wire.hasFault()) {
+      wire.passFrame(peer, entry.frame(), true, () -> peer.write(entry));
+    } else {
+      peer.write(entry);
+    }
   }
 
   private void dispatchFrame(Peer peer, Frame frame) {
@@ -329,7 +337,7 @@ final class Network implements AutoCloseable {
     }
     new Bootstrap()
         .group(eventLoops)
-        .channel(NioSocketChannel.class)
+        .channelFactory((ChannelFactory<Channel>) DirectSocketChannel::new)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .option(ChannelOption.SO_KEEPALIVE, true)
         // Lets a restarting node bind its port even if this socket took it as an ephemeral port.
@@ -346,11 +354,10 @@ final class Network implements AutoCloseable {
             });
   }
 
-  private ChannelInitializer<Channel> createInitializer(@Nullable Peer dialedPeer) {
+  private ChannelInitializer<DirectSocketChannel> createInitializer(@Nullable Peer dialedPeer) {
     return new ChannelInitializer<>() {
       @Override
-      protected void initChannel(Channel channel) {
-        channel.config().setRecvByteBufAllocator(new SharedReadBuffer());
+      protected void initChannel(DirectSocketChannel channel) {
         FrameCodec codec = new FrameCodec();
         channel.pipeline().addLast(codec, new Connection(Network.this, channel, codec, dialedPeer));
       }

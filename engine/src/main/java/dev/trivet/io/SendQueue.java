@@ -27,11 +27,13 @@ final class SendQueue {
   private final Executor eventLoop;
   private final Queue<Entry> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private final Runnable flushTask = this::flushFrames;
   private final RequestQueue<Entry> backlog = new RequestQueue<>();
 
   /** Whether exchanges use the connection. Others may lead to this machine, and bypass the link. */
   private boolean isMetered;
 
+  private FrameOutput output;
   private boolean isBacklogMetered;
   private int socketBufferBytes = Link.MAX_SOCKET_BUFFER_BYTES;
 
@@ -39,6 +41,11 @@ final class SendQueue {
     this.channel = channel;
     this.link = link;
     this.eventLoop = eventLoop;
+    output = FrameOutput.ofPipeline(channel);
+  }
+
+  void setOutput(FrameOutput newOutput) {
+    output = newOutput;
   }
 
   /** Frames that are queued together share one system call. */
@@ -65,13 +72,13 @@ final class SendQueue {
       return;
     }
     acceptArrivals();
-    channel.flush();
+    output.flushFrames();
     while (!backlog.isEmpty() && channel.isWritable()) {
       // A fast receiver keeps this loop running, so new frames must enter it to overtake.
       do {
         acceptArrivals();
       } while (channel.isWritable() && writeNextFrame());
-      channel.flush();
+      output.flushFrames();
     }
     if (isMetered && isBacklogMetered == backlog.isEmpty()) {
       isBacklogMetered = !backlog.isEmpty();
@@ -118,7 +125,7 @@ final class SendQueue {
     if (isMetered && frame.hasPayload()) {
       link.getBacklogMeter().addWrittenBytes(frame.getWireBytes());
     }
-    var _ = channel.write(FrameCodec.encode(frame, channel.alloc()), channel.voidPromise());
+    output.writeFrame(frame);
   }
 
   /** A fast link never gets here, and keeps the kernel's automatic size. */
@@ -132,7 +139,7 @@ final class SendQueue {
 
   private void scheduleFlush() {
     if (!flushScheduled.getAndSet(true)) {
-      eventLoop.execute(this::flushFrames);
+      eventLoop.execute(flushTask);
     }
   }
 }
