@@ -48,7 +48,7 @@ before it is collected. With 100 MB in place of 144, a worker has 250 to 260 MB.
 The start includes 1 s of calibration. The cache was trained on the very queries that were then
 measured, which a product may not do, so the last row is an upper bound. A cache must be made by the
 JDK that uses it, so a first `cluster up` would have to run a training cluster and then 7 s of
-dumping, to save about 8 s of a 240-worker start. It is the next thing to try for cold queries.
+dumping, to save about 8 s of a 240-worker start. [aot-cache.md](aot-cache.md) adopted it later.
 
 ## Idle CPU
 

@@ -4,15 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.trivet.cluster.Directories;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.sql.SQLException;
-import java.util.Comparator;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** Files and directories that are created once, even if several processes ask at the same time. */
 public final class FileCache {
@@ -40,7 +39,7 @@ public final class FileCache {
         var _ = lockFile.lock()) {
       if (!Files.exists(entry)) {
         Path partial = Path.of(entry + ".partial");
-        deleteRecursively(partial);
+        Directories.deleteRecursively(partial);
         creator.create(partial);
         Files.move(partial, entry, StandardCopyOption.ATOMIC_MOVE);
       }
@@ -50,15 +49,5 @@ public final class FileCache {
   /** Returns a short digest of {@code text}, for the name of an entry that depends on it. */
   static String computeDigest(String text) {
     return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString().substring(0, 8);
-  }
-
-  public static void deleteRecursively(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
-    }
   }
 }

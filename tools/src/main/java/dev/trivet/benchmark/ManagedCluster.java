@@ -2,6 +2,7 @@ package dev.trivet.benchmark;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.cluster.Directories;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.Profile;
 import dev.trivet.columnar.SqlState;
@@ -69,7 +70,7 @@ public final class ManagedCluster implements AutoCloseable {
     }
     try {
       if (isTemporary) {
-        FileCache.deleteRecursively(directory);
+        Directories.deleteRecursively(directory);
       }
     } catch (IOException error) {
       throw new UncheckedIOException("cannot delete " + directory, error);

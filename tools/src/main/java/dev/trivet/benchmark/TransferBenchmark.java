@@ -3,6 +3,7 @@ package dev.trivet.benchmark;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.benchmark.differential.PostgresServer;
+import dev.trivet.cluster.Directories;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.FileLoader;
@@ -74,7 +75,7 @@ public record TransferBenchmark(Dataset dataset, int runCount, String python, Pr
       }
       Jdbc.execute(trivet, "DROP TABLE " + TABLE);
     } finally {
-      FileCache.deleteRecursively(directory);
+      Directories.deleteRecursively(directory);
     }
   }
 

@@ -1,9 +1,9 @@
 package dev.trivet.cli;
 
-import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.differential.DifferentialTester;
 import dev.trivet.benchmark.differential.Reference;
 import dev.trivet.benchmark.differential.ScriptTester;
+import dev.trivet.cluster.Directories;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.columnar.SqlState;
@@ -101,7 +101,7 @@ final class DifferentialCommand implements Callable<Integer> {
     try (InProcessCluster cluster = InProcessCluster.start(directory, shape)) {
       return runTester(SqlUrl.parse(cluster.getUrl()));
     } finally {
-      FileCache.deleteRecursively(directory);
+      Directories.deleteRecursively(directory);
     }
   }
 

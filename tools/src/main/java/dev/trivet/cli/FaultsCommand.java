@@ -3,7 +3,6 @@ package dev.trivet.cli;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import dev.trivet.benchmark.FileCache;
 import dev.trivet.benchmark.ManagedCluster;
 import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.benchmark.faults.FaultKind;
@@ -13,6 +12,7 @@ import dev.trivet.benchmark.faults.HistoryChecker;
 import dev.trivet.benchmark.faults.InProcessTarget;
 import dev.trivet.benchmark.faults.ProcessTarget;
 import dev.trivet.benchmark.faults.Violation;
+import dev.trivet.cluster.Directories;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.Profile;
 import dev.trivet.columnar.SqlState;
@@ -139,7 +139,7 @@ final class FaultsCommand implements Callable<Integer> {
     }
     boolean passed = checkHistory(run.historyFile());
     if (passed) {
-      FileCache.deleteRecursively(directory);
+      Directories.deleteRecursively(directory);
     }
     return passed;
   }

@@ -151,7 +151,7 @@ record ClusterDirectory(Path root) {
     }
   }
 
-  private static void syncPath(Path path) throws IOException {
+  static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,7 +77,8 @@ final class ClusterStarter {
         DiskFormatter.formatWorkers(new ClusterLayout(directory, settings).createNodes());
       }
       directory.writeSettings(settings);
-      return startMissingNodes(new LocalCluster(directory));
+      prepareAotCache(new ClusterLayout(directory, settings));
+      return startMissingNodes(new LocalCluster(directory), _ -> List.of());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot lock " + directory.root(), e);
     }
@@ -210,13 +212,28 @@ final class ClusterStarter {
     }
   }
 
-  /** On failure, stops the nodes that it started. */
-  private static LocalCluster startMissingNodes(LocalCluster cluster) {
+  private static void prepareAotCache(ClusterLayout layout) {
+    new AotTraining(layout.directory()).removeCluster();
+    List<ClusterNode> nodes = layout.createNodes().stream().filter(ClusterNode::isLocal).toList();
+    long workerCount =
+        nodes.stream()
+            .filter(node -> !node.isCoordinator() && layout.getLaneCount(node) == 1)
+            .count();
+    AotCache cache = AotCache.open(layout.directory());
+    if (cache.needsTraining(workerCount) && nodes.stream().allMatch(ClusterNode::isKnownStopped)) {
+      cache.createFile(layout.settings().basePort());
+    }
+  }
+
+  /** Gives each node the {@code jvmOptions} for its id. On failure, stops those that it started. */
+  static LocalCluster startMissingNodes(
+      LocalCluster cluster, Function<String, List<String>> jvmOptions) {
     List<ClusterNode> missing =
         cluster.getNodes().stream().filter(ClusterNode::isKnownStopped).toList();
     try {
       cluster.checkOwnProcesses();
-      missing.forEach(node -> cluster.startNode(node.getNodeId()));
+      missing.forEach(
+          node -> cluster.startNode(node.getNodeId(), jvmOptions.apply(node.getNodeId())));
       if (cluster.spansHosts()) {
         awaitListening(cluster, missing);
       } else {
@@ -230,11 +247,7 @@ final class ClusterStarter {
       return cluster;
     } catch (RuntimeException e) {
       cluster.close();
-      boolean interrupted = Thread.interrupted();
-      LocalCluster.stopNodes(missing);
-      if (interrupted) {
-        Thread.currentThread().interrupt();
-      }
+      LocalCluster.stopNodesUninterruptibly(missing);
       throw e;
     }
   }

@@ -126,7 +126,7 @@ public final class JavaCommand {
   }
 
   /** Returns the engine module and the libraries that its build lists. */
-  private static Stream<Path> getWorkerClassPath() {
+  static Stream<Path> getWorkerClassPath() {
     Set<String> libraryNames =
         Stream.of(readResource(Worker.class, "libraries.txt").strip().split(File.pathSeparator))
             .map(entry -> getArtifactName(Path.of(entry)))
@@ -137,7 +137,7 @@ public final class JavaCommand {
         getOwnClassPath().filter(entry -> libraryNames.contains(getArtifactName(entry))));
   }
 
-  private static String readResource(Class<?> owner, String name) {
+  static String readResource(Class<?> owner, String name) {
     try (InputStream contents = requireNonNull(owner.getResourceAsStream(name), name)) {
       return new String(contents.readAllBytes(), UTF_8);
     } catch (IOException e) {

@@ -182,6 +182,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a stopped node, and returns without waiting for it. */
   public void startNode(String nodeId) {
+    startNode(nodeId, List.of());
+  }
+
+  void startNode(String nodeId, List<String> jvmOptions) {
     ClusterNode node = getNode(nodeId);
     node.checkLocal();
     if (node.findProcess().isPresent()) {
@@ -194,7 +198,9 @@ public final class LocalCluster implements AutoCloseable {
         new ArrayList<>(List.of(new PauseLog(node.directory()).formatJvmOption()));
     if (!node.isCoordinator() && layout.getLaneCount(node) == 1) {
       options.addAll(JavaCommand.createSharedHostOptions(node.directory()));
+      options.addAll(AotCache.open(directory).getJvmOptions());
     }
+    options.addAll(jvmOptions);
     node.startProcess(JavaCommand.create(node.getConfigFile(), options));
   }
 
@@ -284,6 +290,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops every local node, frozen ones too, and keeps the data. */
   public void stop() {
     stopNodes(nodes);
+    new AotTraining(directory).removeCluster();
   }
 
   @Override
@@ -333,6 +340,15 @@ public final class LocalCluster implements AutoCloseable {
     targets.forEach(node -> node.awaitExit(Duration.ofNanos(deadlineNanos - System.nanoTime())));
     targets.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
     targets.forEach(ClusterNode::kill);
+  }
+
+  /** Like {@link #stopNodes}, on a thread that may have been interrupted. */
+  static void stopNodesUninterruptibly(List<ClusterNode> nodes) {
+    boolean interrupted = Thread.interrupted();
+    stopNodes(nodes);
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private ClusterLayout readLayout() {

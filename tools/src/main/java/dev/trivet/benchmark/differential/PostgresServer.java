@@ -2,7 +2,7 @@ package dev.trivet.benchmark.differential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.trivet.benchmark.FileCache;
+import dev.trivet.cluster.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -71,7 +71,7 @@ public final class PostgresServer implements Reference {
 
   private void stopServer() throws IOException {
     runProgram("pg_ctl", "stop", "-D", "data", "-m", "immediate");
-    FileCache.deleteRecursively(directory);
+    Directories.deleteRecursively(directory);
   }
 
   private void initialize() throws IOException {

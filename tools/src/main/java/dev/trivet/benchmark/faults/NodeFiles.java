@@ -1,6 +1,6 @@
 package dev.trivet.benchmark.faults;
 
-import dev.trivet.benchmark.FileCache;
+import dev.trivet.cluster.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -24,7 +24,7 @@ public record NodeFiles(List<Path> directories) {
 
   void eraseFiles() throws IOException {
     for (Path directory : directories) {
-      FileCache.deleteRecursively(directory);
+      Directories.deleteRecursively(directory);
     }
   }
 
@@ -115,7 +115,7 @@ public record NodeFiles(List<Path> directories) {
   }
 
   private static void replaceWithCopy(Path target, Path source) throws IOException {
-    FileCache.deleteRecursively(target);
+    Directories.deleteRecursively(target);
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Files.copy(path, target.resolve(source.relativize(path)));
