@@ -20,5 +20,7 @@ that are graphs, in every rewrite.
 
 **Cost.** Only the plans after an error are slower. A real error in such a statement takes a third run.
 
-**Test.** `deferred_errors.sql`, and the last queries of `subquery_chains.sql` and `fallible_keys.sql`. Both scripts pass. `OpenBugsTest` has the rest as an
-expected failure.
+**Test.** `deferred_errors.sql`, and the last queries of `subquery_chains.sql` and `fallible_keys.sql`. Both scripts pass.
+
+**Later.** With [errors as values](errors-as-values.md), data exceptions need no guard: `FailingJoinKeyTest` has 14 subqueries in one `OR`.
+The limit above remains for the errors that are not carried.

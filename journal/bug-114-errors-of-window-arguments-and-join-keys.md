@@ -19,8 +19,10 @@ An outer join's key is still computed on rows that only a later join removes. Po
 
 The first version of this fix caused bugs 190, 192, 396 and 450. The guards that would copy over 100 operators are added only
 in a further run. A plan that they take beyond the limit of 5,000 operators keeps its error. So does a row that only a
-subquery's filter above an aggregate or `DISTINCT` removes, since no error is carried through those. `OpenBugsTest` has both.
+subquery's filter above an aggregate or `DISTINCT` removes, since no error is carried through those.
 
 **Cost.** Only the plan after an error changes. It runs a join once more for each operand of a key that can fail.
 
 **Test.** `deferred_errors.sql`, with the cases of a3b67e70.
+
+**Later.** `JoinKeyGuards` was replaced by [errors as values](errors-as-values.md), and the open cases are in `fallible_keys.sql`.

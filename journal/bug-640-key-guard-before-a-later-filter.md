@@ -16,3 +16,5 @@ About ten of the 6,000 outcomes also vary between starts of one build.
 
 **Test.** `BinderTest.lastPlanAfterAnErrorHasNoBranchThatRaisesTheErrorOfAKey`. Whether that plan avoids the error depends on the
 optimizer's choice, so the statement above still fails on some clusters.
+
+**Later.** That run and its test are deleted: with [errors as values](errors-as-values.md), no branch raises the error of a key.

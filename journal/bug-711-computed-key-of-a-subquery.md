@@ -12,3 +12,6 @@ without it, so the copy neither adds nor hides an error of the key.
 **Cost.** If such a key does fail on some row, the statement runs once more, and then still compares all pairs.
 
 **Test.** `FailingJoinKeyTest.subqueryKeepsItsComputedKey`.
+
+**Later.** `SpeculativeKeys` was replaced by [errors as values](errors-as-values.md). A key that fails remains a hash key:
+`FailingJoinKeyTest.subqueryWhoseKeyFailsDoesNotCompareAllPairs`.

@@ -34,4 +34,18 @@ SELECT count(*) FROM coded_items a WHERE
   EXISTS (SELECT FROM coded_items b WHERE b.id + 0 = a.id) OR
   EXISTS (SELECT FROM coded_items b WHERE b.id = 1 / (a.id - 1));
 --> 2
+-- A subquery above DISTINCT, and a scalar subquery without an aggregate, remove the row.
+SELECT * FROM (SELECT DISTINCT a.id FROM coded_items a JOIN coded_items b ON a.code::int = b.id) s
+WHERE id < (SELECT max(id) FROM coded_items);
+--> 1
+SELECT a.id, CASE WHEN a.id < 0 THEN (SELECT max(code::int) FROM coded_items) END
+FROM coded_items a JOIN coded_items b ON a.code::int = b.id WHERE a.id < (SELECT id FROM coded_items WHERE code = 'x');
+--> 1|NULL
+-- A failed key is neither a match nor the absence of one.
+SELECT a.id FROM coded_items a LEFT JOIN coded_items b ON a.id = b.code::int WHERE b.id IS NULL;
+--> ERROR 22P02: invalid input syntax for type integer: "x"
+SELECT id FROM coded_items a WHERE NOT EXISTS (SELECT FROM coded_items b WHERE b.code::int = a.id);
+--> ERROR 22P02: invalid input syntax for type integer: "x"
+SELECT id, (SELECT count(*) FROM coded_items b WHERE b.code::int = a.id) FROM coded_items a WHERE id = 1;
+--> ERROR 22P02: invalid input syntax for type integer: "x"
 DROP TABLE coded_items;

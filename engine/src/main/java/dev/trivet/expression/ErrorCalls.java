@@ -22,6 +22,10 @@ public final class ErrorCalls {
       Implementation.ofLong(
           row -> {
             String[] parts = row.getString(0).split(" ", 2);
+            if (parts[0].isEmpty()) {
+              // A dictionary can have an empty entry in place of NULL, which no row uses.
+              return 0;
+            }
             throw new TrivetException(SqlState.valueOf(parts[0]), parts[1]);
           });
 
@@ -29,6 +33,14 @@ public final class ErrorCalls {
 
   /** Returns the data exception that {@code value} raises, or NULL if it raises none. */
   public static Expression catchError(Expression value) {
+    // An error that is a value already needs no exception for each row.
+    if (value instanceof Expression.Case choice
+        && choice.conditions().getFirst() instanceof Call call
+        && isRaiseCall(call)
+        && choice.equals(raiseError(call.arguments().getFirst(), choice.otherwise()))) {
+      return new Expression.Coalesce(
+          List.of(call.arguments().getFirst(), catchError(choice.otherwise())));
+    }
     return new Call(CATCH_FUNCTION, List.of(value), DataType.TEXT);
   }
 
@@ -56,6 +68,10 @@ public final class ErrorCalls {
     return ExpressionProperties.canFail(value)
         ? new Expression.Case(List.of(succeeds), List.of(value), fallback)
         : value;
+  }
+
+  public static boolean isRaiseCall(Expression expression) {
+    return expression instanceof Call call && call.function().equals(RAISE_FUNCTION);
   }
 
   static String encodeError(TrivetException error) {

@@ -2,6 +2,8 @@ package dev.trivet.session;
 
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FailingJoinKeyTest extends SqlClientTestBase {
@@ -21,6 +23,31 @@ class FailingJoinKeyTest extends SqlClientTestBase {
   }
 
   @Test
+  void raisesNoErrorOnARowThatAnInequalityOfItsTablesRemoves() throws SQLException {
+    client.execute(
+        "CREATE TABLE unequal_codes AS SELECT * FROM (VALUES (1, '2'), (2, 'x')) v (id, code)");
+
+    client.assertRows(
+        "SELECT a.id FROM unequal_codes a JOIN unequal_codes b ON a.id < b.id AND a.code::int = b.id",
+        "1");
+  }
+
+  @Test
+  void subqueryBehindManyOthersFailsOnlyOnUndecidedRows() throws SQLException {
+    client.execute("CREATE TABLE decided_rows AS SELECT x FROM generate_series(0, 3) x");
+    String conditions =
+        IntStream.rangeClosed(-12, 0)
+            .mapToObj("a.x IN (SELECT x - %d FROM decided_rows) OR "::formatted)
+            .collect(Collectors.joining());
+
+    client.assertRows(
+        "SELECT count(*) FROM decided_rows a WHERE "
+            + conditions
+            + "EXISTS (SELECT FROM decided_rows b WHERE b.x = 100 / a.x)",
+        "4");
+  }
+
+  @Test
   void subqueryKeepsItsComputedKey() throws SQLException {
     client.execute("CREATE TABLE serial_readings AS SELECT id FROM generate_series(0, 500000) id");
     client.execute("SET statement_timeout = '90s'");
@@ -31,6 +58,17 @@ class FailingJoinKeyTest extends SqlClientTestBase {
         FROM serial_readings r
         """,
         "22012");
+  }
+
+  @Test
+  void subqueryWhoseKeyFailsDoesNotCompareAllPairs() throws SQLException {
+    client.execute("CREATE TABLE failing_keys AS SELECT id FROM generate_series(0, 500000) id");
+    client.execute("SET statement_timeout = '90s'");
+    String query =
+        "SELECT min((SELECT p.id FROM failing_keys p WHERE p.id = r.id + 1 / r.id AND p.id %s r.id)) IS NULL FROM failing_keys r";
+
+    client.assertRows(query.formatted("<"), "t");
+    client.assertError(query.formatted("<="), "22012");
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.sql.planner.NullRejection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ final class JoinPushdown {
     if (antiJoin != null) {
       return PredicatePushdown.push(antiJoin, conjuncts);
     }
-    return new JoinPushdown(OuterJoins.strengthenJoin(join, conjuncts), conjuncts).distribute();
+    return new JoinPushdown(NullRejection.strengthenJoin(join, conjuncts), conjuncts).distribute();
   }
 
   /** A mark that is known to be true is a semi join, and one known to be false an anti join. */
@@ -88,9 +89,9 @@ final class JoinPushdown {
         type == JoinType.FULL ? List.of() : type.keepsUnmatchedLeft() ? above : condition;
     List<Expression> requiredOfRight = type == JoinType.FULL ? List.of() : condition;
     PlanNode left =
-        PredicatePushdown.push(OuterJoins.strengthenAll(join.left(), requiredOfLeft), toLeft);
+        PredicatePushdown.push(NullRejection.strengthenAll(join.left(), requiredOfLeft), toLeft);
     PlanNode right =
-        PredicatePushdown.push(OuterJoins.strengthenAll(join.right(), requiredOfRight), toRight);
+        PredicatePushdown.push(NullRejection.strengthenAll(join.right(), requiredOfRight), toRight);
     Expression residual = Expressions.combineConjuncts(condition.stream().distinct().toList());
     return PlanNodes.createFilter(
         PlanNodes.createJoin(type, left, right, residual, join.outputs(), join.mark()), above);

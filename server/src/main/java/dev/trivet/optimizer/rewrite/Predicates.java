@@ -5,9 +5,7 @@ import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Call;
-import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expression.Or;
@@ -127,33 +125,6 @@ public final class Predicates {
       arms.add(Expressions.combineConjuncts(terms));
     }
     return new Or(arms);
-  }
-
-  /** Returns whether {@code predicate} cannot be true when all of {@code columns} are NULL. */
-  static boolean rejectsNulls(Expression predicate, Set<Column> columns) {
-    return switch (predicate) {
-      case And and -> and.arguments().stream().anyMatch(term -> rejectsNulls(term, columns));
-      case Or or -> or.arguments().stream().allMatch(term -> rejectsNulls(term, columns));
-      case Call not
-          when not.function().equals("not")
-              && not.arguments().getFirst() instanceof Call test
-              && test.function().equals("is_null") ->
-          propagatesNull(test.arguments().getFirst(), columns);
-      default -> propagatesNull(predicate, columns);
-    };
-  }
-
-  private static boolean propagatesNull(Expression expression, Set<Column> columns) {
-    return switch (expression) {
-      case Column column -> columns.contains(column);
-      case Constant constant -> constant.isNull();
-      case Cast cast -> propagatesNull(cast.argument(), columns);
-      case InList in -> !in.values().isEmpty() && propagatesNull(in.argument(), columns);
-      case Call call ->
-          ExpressionProperties.isStrict(call)
-              && call.arguments().stream().anyMatch(argument -> propagatesNull(argument, columns));
-      default -> false;
-    };
   }
 
   /** A term of an OR is guarded by the terms before it, so it may move only if it cannot fail. */

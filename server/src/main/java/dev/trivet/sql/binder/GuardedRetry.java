@@ -3,11 +3,9 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ErrorCalls;
+import dev.trivet.sql.planner.FailingOperands;
 import dev.trivet.sql.planner.LazySharedInputs;
 import dev.trivet.sql.planner.OperandGuards;
-import dev.trivet.sql.planner.SpeculativeKeys;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +20,10 @@ public final class GuardedRetry {
   private final BindContext context;
   private final Function<Binder, BoundQuery> bindStatement;
 
-  /** Whether the plan that was bound last lacks a guard that {@link OperandGuards#ALL} adds. */
+  /** Whether the plan that was bound last lacks a guard that can avoid an error. */
   private boolean hasOmittedGuard;
 
-  /** Whether the plan that was bound last guards a join key. */
-  private boolean hasKeyGuard;
-
-  private boolean allowsSpeculativeKeys = true;
+  private final FailingOperands failingOperands = new FailingOperands();
 
   GuardedRetry(BindContext context, Function<Binder, BoundQuery> bindStatement) {
     this.context = context;
@@ -44,43 +39,32 @@ public final class GuardedRetry {
     if (!hasCode(firstError, VALUE_ERROR_CODES)) {
       throw firstError;
     }
-    try {
-      return runLazily(inputs -> bindWithinLimits(inputs, firstError), runner);
-    } catch (TrivetException valueError) {
-      if (!hasCode(valueError, VALUE_ERROR_CODES)) {
-        throw valueError;
-      }
-      for (OperandGuards guards : listRemainingGuards()) {
-        try {
-          return runLazily(inputs -> bindGuarded(guards, inputs), runner);
-        } catch (TrivetException error) {
-          if (!hasCode(error, VALUE_ERROR_CODES + "|" + LIMIT_ERROR_CODES)) {
-            throw error;
-          }
-          if (guards == OperandGuards.ALL && hasCode(error, VALUE_ERROR_CODES)) {
-            valueError = error;
-          }
+    TrivetException valueError = firstError;
+    for (OperandGuards guards : OperandGuards.values()) {
+      try {
+        return runLazily(inputs -> bindGuarded(guards, inputs), runner);
+      } catch (TrivetException error) {
+        if (guards != OperandGuards.NONE && hasCode(error, LIMIT_ERROR_CODES)) {
+          break;
         }
+        if (error.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX) {
+          throw new TrivetException(
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "cannot determine whether the result needs the row that raised \"%s\": %s"
+                  .formatted(firstError.getMessage(), error.getMessage()));
+        }
+        if (!hasOmittedGuard || !hasCode(error, VALUE_ERROR_CODES)) {
+          throw error;
+        }
+        valueError = error;
       }
-      throw valueError;
     }
-  }
-
-  private List<OperandGuards> listRemainingGuards() {
-    List<OperandGuards> remaining = new ArrayList<>();
-    if (hasOmittedGuard) {
-      remaining.add(OperandGuards.ALL);
-    }
-    if (hasKeyGuard) {
-      // The optimizer moves no later join or filter below a guard, although it may remove the row.
-      remaining.add(OperandGuards.NONE);
-    }
-    return remaining;
+    throw valueError;
   }
 
   /**
-   * Runs a new plan whenever one proves to need a shared input that it has left out, or has a
-   * speculative key that fails.
+   * Runs a new plan whenever one proves to need a shared input that it has left out, or reports a
+   * further operand that fails.
    */
   private <T> T runLazily(
       Function<LazySharedInputs, BoundQuery> binder, Function<BoundQuery, T> runner) {
@@ -89,31 +73,11 @@ public final class GuardedRetry {
       try {
         return runner.apply(binder.apply(inputs));
       } catch (TrivetException error) {
-        if (allowsSpeculativeKeys && SpeculativeKeys.isKeyFailure(error)) {
-          allowsSpeculativeKeys = false;
-        } else if (!inputs.recordDemand(error)) {
+        if (!failingOperands.recordFailure(error) && !inputs.recordDemand(error)) {
           throw error;
         }
       }
     }
-  }
-
-  private BoundQuery bindWithinLimits(LazySharedInputs inputs, TrivetException valueError) {
-    String limitMessage = "";
-    for (OperandGuards guards : List.of(OperandGuards.BOUNDED, OperandGuards.NONE)) {
-      try {
-        return bindGuarded(guards, inputs);
-      } catch (TrivetException error) {
-        if (error.getSqlState() != SqlState.STATEMENT_TOO_COMPLEX) {
-          throw error;
-        }
-        limitMessage = error.getMessage();
-      }
-    }
-    throw new TrivetException(
-        SqlState.STATEMENT_TOO_COMPLEX,
-        "cannot determine whether the result needs the row that raised \"%s\": %s"
-            .formatted(valueError.getMessage(), limitMessage));
   }
 
   /** Only the complete plan shows whether a subquery has the only uses of a shared input. */
@@ -125,14 +89,13 @@ public final class GuardedRetry {
       query = bindStatement.apply(new Binder(binding));
     }
     hasOmittedGuard = binding.getPlans().hasOmittedGuard();
-    hasKeyGuard = binding.getPlans().hasKeyGuard();
     return query;
   }
 
   private BindContext createBinding(OperandGuards guards, @Nullable LazySharedInputs inputs) {
     BindContext binding = context.createRebinding(true);
     binding.getPlans().configureGuards(guards, inputs);
-    binding.getPlans().setAllowsSpeculativeKeys(allowsSpeculativeKeys);
+    binding.getPlans().setFailingOperands(failingOperands);
     return binding;
   }
 

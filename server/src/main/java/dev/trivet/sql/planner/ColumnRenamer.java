@@ -31,6 +31,10 @@ public final class ColumnRenamer {
     return new ColumnRenamer(mapping, false).renameNode(plan);
   }
 
+  static AggregateCall renameCall(AggregateCall call, UnaryOperator<Column> mapping) {
+    return new ColumnRenamer(mapping, true).renameAggregateCall(call);
+  }
+
   private PlanNode renameNode(PlanNode node) {
     List<Column> outputs = renameColumns(node.outputs());
     return switch (node) {

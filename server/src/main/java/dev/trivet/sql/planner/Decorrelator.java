@@ -180,7 +180,7 @@ final class Decorrelator {
 
   /** Further domain rows cost work and can raise errors, but they match no outer row. */
   private boolean isCostlyRestriction(PlanNode plan) {
-    return !context.isGuarded()
+    return !context.guardsOperands()
         && (plan instanceof PlanNode.Filter
             || (plan instanceof PlanNode.Join join && !join.type().keepsUnmatchedRight()))
         && Plans.listNodes(plan).size() > MAX_EXACT_DOMAIN_NODE_COUNT;

@@ -2,7 +2,6 @@ package dev.trivet.sql.planner;
 
 import static dev.trivet.sql.planner.Plans.concatenate;
 
-import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -14,10 +13,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,11 +127,7 @@ final class DomainPushDown {
           new DomainPushDown(
               context,
               List.of(),
-              () -> {
-                PlanBuilder builder = new PlanBuilder(context, domains.get());
-                List<Column> keys = List.of(builder.addColumn(Constant.TRUE));
-                return Plans.distinct(builder.getPlan(), keys);
-              },
+              () -> Plans.reduceToExistence(context, domains.get()),
               guardsErrors);
     }
     return singleRowPushDown;
@@ -157,10 +150,7 @@ final class DomainPushDown {
     List<Column> keys = input.keys();
     return switch (node) {
       case PlanNode.Filter filter ->
-          new Pushed(
-              new PlanNode.Filter(
-                  plan, guardPredicate(rewrite(filter.predicate(), keys), plan, keys)),
-              keys);
+          new Pushed(new PlanNode.Filter(plan, rewrite(filter.predicate(), keys)), keys);
       case PlanNode.Project project ->
           new Pushed(
               new PlanNode.Project(
@@ -188,35 +178,6 @@ final class DomainPushDown {
       case PlanNode.Shared shared -> pushIntoShared(shared, input);
       default -> throw new IllegalArgumentException("not a logical plan: " + node);
     };
-  }
-
-  /**
-   * Moves the conjuncts that can fail into a CASE on the others. It reads a key, so that the
-   * optimizer cannot push it below the join with the domain.
-   */
-  private Expression guardPredicate(Expression predicate, PlanNode input, List<Column> keys) {
-    if (!guardsErrors || !ExpressionProperties.canFail(predicate)) {
-      return predicate;
-    }
-    Map<Boolean, List<Expression>> conjuncts =
-        ErrorDeferral.addCommonTerms(Expressions.splitConjuncts(predicate)).stream()
-            .collect(Collectors.partitioningBy(SpeculativeKeys::needsGuard));
-    List<Expression> infallible = Objects.requireNonNull(conjuncts.get(false));
-    List<Expression> fallible = Objects.requireNonNull(conjuncts.get(true));
-    Expression readsKey = Conditions.isNotDistinct(keys.getFirst(), keys.getFirst());
-    Expression guarded =
-        Conditions.nullUnless(
-            Expressions.combineConjuncts(concatenate(infallible, List.of(readsKey))),
-            Expressions.combineConjuncts(fallible));
-    List<Expression> terms = new ArrayList<>(infallible);
-    if (context.allowsSpeculativeKeys()) {
-      fallible.stream()
-          .filter(term -> JoinKeyGuards.isFallibleKey(term, input))
-          .map(SpeculativeKeys::createKey)
-          .forEach(terms::add);
-    }
-    terms.add(guarded);
-    return Expressions.combineConjuncts(terms);
   }
 
   private Pushed expand(Pushed input, List<Column> outputs, List<List<Expression>> rows) {

@@ -25,7 +25,11 @@ import java.util.Set;
  * rows and CASE branches that need them. The plan is slower, so it runs only after an error.
  *
  * <p>Each step returns a {@link Decorrelated}, whose predicates and definitions are the deferred
- * ones.
+ * ones. Where an operator needs their values, their errors pass through it in TEXT columns, and new
+ * deferred expressions raise them from there. A row on which a deferred predicate fails is
+ * <em>uncertain</em>: it stands for any number of rows that have its values, and any value where it
+ * has an error. An operator may drop it only if it would drop all of those rows. An operator that
+ * cannot carry it raises its error, and so does the root. So no answer depends on a failed value.
  */
 public final class ErrorDeferral {
   /**
@@ -53,30 +57,62 @@ public final class ErrorDeferral {
   }
 
   public static PlanNode deferErrors(PlanContext context, PlanNode root) {
-    return new ErrorDeferral(context, root).rewritePlan(root);
+    PlanNode plan = EarlyFilters.addFilters(root);
+    return new ErrorDeferral(context, plan).rewritePlan(plan);
   }
 
   /** Returns a plan with the rows and outputs of {@code plan}. */
   private PlanNode rewritePlan(PlanNode plan) {
-    Decorrelated rows = applyPredicates(deferNode(plan));
+    Decorrelated rows = applyPredicates(deferNode(plan, false));
     return new PlanNode.Project(
         rows.plan(), plan.outputs(), plan.outputs().stream().map(rows::rewrite).toList());
   }
 
-  private Decorrelated deferNode(PlanNode node) {
+  /** {@code isFiltered} says whether a filter or join above can still drop an uncertain row. */
+  private Decorrelated deferNode(PlanNode node, boolean isFiltered) {
     TimeSlice.checkpoint();
+    if (raisesErrorEarly(node, isFiltered)) {
+      context.recordEarlyError();
+    }
     return switch (node) {
-      case PlanNode.Project project -> deferProject(project);
-      case PlanNode.Filter filter -> deferPredicate(deferNode(filter.input()), filter.predicate());
+      case PlanNode.Project project ->
+          deferProject(project, deferNode(project.input(), isFiltered));
+      case PlanNode.Filter filter ->
+          deferPredicate(deferNode(filter.input(), true), filter.predicate());
       case PlanNode.Join join -> deferJoin(join);
+      case PlanNode.Aggregate aggregate
+          when isFiltered && !LazySharedInputs.isDemandPlan(aggregate) ->
+          new AggregateDeferral(context)
+              .deferAggregate(aggregate, dropRejectedRows(deferNode(aggregate.input(), true)));
+      case PlanNode.Union union when isFiltered ->
+          new UnionDeferral(context)
+              .deferUnion(
+                  union,
+                  union.children().stream()
+                      .map(child -> dropRejectedRows(deferNode(child, true)))
+                      .toList());
       case PlanNode.Sort sort -> deferSort(sort);
       case PlanNode.Window window ->
-          new WindowDeferral(context, applyPredicates(deferNode(window.input())))
+          new WindowDeferral(context, applyPredicates(deferNode(window.input(), false)))
               .deferArguments(window);
       case PlanNode.Shared shared when sharedUseCounts.getOrDefault(shared.id(), 0) == 1 ->
-          deferNode(shared.input());
+          deferNode(shared.input(), isFiltered);
       default -> Decorrelated.of(rewriteInputs(node));
     };
+  }
+
+  private static boolean raisesErrorEarly(PlanNode node, boolean isFiltered) {
+    if (node instanceof PlanNode.Join join && join.type() == JoinType.SINGLE) {
+      return true;
+    }
+    boolean carriesErrors =
+        switch (node) {
+          case PlanNode.Filter _, PlanNode.Project _ -> PlanProperties.isOperatorRepeatable(node);
+          case PlanNode.Join join -> join.type() != JoinType.FULL;
+          case PlanNode.Aggregate _, PlanNode.Union _ -> true;
+          default -> false;
+        };
+    return isFiltered && !carriesErrors && PlanProperties.canFail(node);
   }
 
   private PlanNode rewriteInputs(PlanNode node) {
@@ -94,8 +130,7 @@ public final class ErrorDeferral {
     };
   }
 
-  private Decorrelated deferProject(PlanNode.Project project) {
-    Decorrelated input = deferNode(project.input());
+  private Decorrelated deferProject(PlanNode.Project project, Decorrelated input) {
     Decorrelated rows =
         PredicatePullUp.addDefinitions(
             project.expressions().stream().anyMatch(ExpressionProperties::isVolatile)
@@ -110,37 +145,39 @@ public final class ErrorDeferral {
   private Decorrelated deferSort(PlanNode.Sort sort) {
     Decorrelated input =
         computeColumns(
-            applyPredicates(deferNode(sort.input())),
+            applyPredicates(deferNode(sort.input(), false)),
             sort.keys().stream().map(SortKey::column).toList());
     return input.withPlan(
         new PlanNode.Sort(input.plan(), sort.keys(), sort.offset(), sort.limit()));
   }
 
   private Decorrelated deferJoin(PlanNode.Join join) {
-    JoinType type = join.type();
-    Decorrelated left = deferNode(join.left());
-    Decorrelated right = deferNode(join.right());
-    if (type == JoinType.INNER) {
-      return deferPredicate(PredicatePullUp.multiply(left, right), join.residual());
-    }
+    Decorrelated left = deferNode(join.left(), true);
+    Decorrelated right = deferNode(join.right(), true);
+    return switch (join.type()) {
+      case INNER -> deferPredicate(PredicatePullUp.multiply(left, right), join.residual());
+      case FULL -> deferFullJoin(join, applyPredicates(left), applyPredicates(right));
+      default ->
+          new OuterJoinDeferral(context, dropRejectedRows(left), applyKeys(right), join.residual())
+              .deferJoin(join);
+    };
+  }
+
+  /** As in PostgreSQL, a full join computes its keys on all rows. */
+  private Decorrelated deferFullJoin(PlanNode.Join join, Decorrelated left, Decorrelated right) {
     Expression condition = right.rewrite(left.rewrite(join.residual()));
-    if (type.keepsUnmatchedRight()) {
-      left = prepareNullableInput(left);
-    } else if (type == JoinType.SINGLE || ExpressionProperties.canFail(condition)) {
-      left = applyPredicates(left);
-    }
-    right = prepareNullableInput(right);
-    return PredicatePullUp.multiply(left, right)
-        .withPlan(new JoinKeyGuards(context).rejoin(join, left.plan(), right.plan(), condition));
+    Decorrelated nullableLeft = prepareNullableInput(context, left);
+    Decorrelated nullableRight = prepareNullableInput(context, right);
+    return PredicatePullUp.multiply(nullableLeft, nullableRight)
+        .withPlan(Plans.rejoin(join, nullableLeft.plan(), nullableRight.plan(), condition));
   }
 
   /** Makes each definition NULL on the rows that an outer join extends with NULLs. */
-  private Decorrelated prepareNullableInput(Decorrelated input) {
+  static Decorrelated prepareNullableInput(PlanContext context, Decorrelated input) {
     Column matched = context.allocate("matched", DataType.BOOLEAN);
     Map<Column, Expression> definitions = new HashMap<>(input.definitions());
     definitions.replaceAll((_, value) -> Conditions.nullUnless(matched, value));
-    PlanNode plan =
-        Plans.extend(applyPredicates(input).plan(), List.of(matched), List.of(Constant.TRUE));
+    PlanNode plan = Plans.extend(input.plan(), List.of(matched), List.of(Constant.TRUE));
     return new Decorrelated(plan, List.of(), definitions);
   }
 
@@ -191,25 +228,25 @@ public final class ErrorDeferral {
     return terms;
   }
 
-  private Decorrelated applyPredicates(Decorrelated rows) {
-    List<Expression> keys =
-        rows.predicates().stream()
-            .filter(term -> JoinKeyGuards.isFallibleKey(term, rows.plan()))
-            .toList();
-    List<Expression> others =
-        rows.predicates().stream().filter(term -> !keys.contains(term)).toList();
-    PlanNode plan = rows.plan();
-    if (!keys.isEmpty()) {
-      // The other predicates may guard a key, so they also run first, but without their errors.
-      plan =
-          new JoinKeyGuards(context)
-              .applyKeys(Plans.filter(plan, JoinKeyGuards.findOwnTests(plan, others)), keys);
-    }
-    return new Decorrelated(filterInOrder(plan, others), List.of(), rows.definitions());
+  private Decorrelated applyKeys(Decorrelated rows) {
+    return new InnerJoinDeferral(context).applyKeys(rows);
+  }
+
+  /** Drops the rows that a deferred predicate rejects, and raises the error of an uncertain one. */
+  private Decorrelated applyPredicates(Decorrelated input) {
+    Decorrelated rows = applyKeys(input);
+    return new Decorrelated(
+        filterInOrder(rows.plan(), rows.predicates()), List.of(), rows.definitions());
+  }
+
+  /** Drops the rows that a deferred predicate rejects, and keeps the uncertain ones. */
+  private Decorrelated dropRejectedRows(Decorrelated input) {
+    Decorrelated rows = applyKeys(input);
+    return rows.withPlan(Plans.filter(rows.plan(), ErrorValues.acceptFailures(rows.predicates())));
   }
 
   /** Returns a filter that stays above {@code plan}. */
-  static PlanNode filterInOrder(PlanNode plan, List<Expression> predicates) {
+  private static PlanNode filterInOrder(PlanNode plan, List<Expression> predicates) {
     if (predicates.isEmpty()) {
       return plan;
     }
@@ -241,7 +278,7 @@ public final class ErrorDeferral {
   }
 
   private static boolean dependsOnOrder(Expression conjunct) {
-    return SpeculativeKeys.needsGuard(conjunct) || ExpressionProperties.isVolatile(conjunct);
+    return ExpressionProperties.canFail(conjunct) || ExpressionProperties.isVolatile(conjunct);
   }
 
   private static int countOperators(Expression expression) {

@@ -18,9 +18,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Splits a tree of joins into the parts that only its missing keys would connect. It omits each
- * operator that needs the cross product of two parts, so the product of all parts has at least the
- * tree's rows.
+ * Splits a tree of inner joins into the components that its equalities connect. It omits each
+ * operator that needs the cross product of two large components, and so can only add rows.
  */
 final class JoinComponents {
   private final List<PlanNode> components = new ArrayList<>();
@@ -28,30 +27,38 @@ final class JoinComponents {
   /** Each tries to add one operator to the components, and returns whether it has. */
   private final List<BooleanSupplier> pendingSteps = new ArrayList<>();
 
-  private final Set<Column> keyColumns;
-  private final Set<Column> failingColumns;
+  private final List<Expression> pendingConjuncts = new ArrayList<>();
   private boolean allowsProducts;
 
-  private JoinComponents(Set<Column> keyColumns, Set<Column> failingColumns) {
-    this.failingColumns = failingColumns;
-    this.keyColumns = keyColumns;
-  }
+  private JoinComponents() {}
 
   /**
-   * {@code plan} must be repeatable, and may lack any of {@code keys}. It keeps only the rows on
-   * which an operand that reads {@code failingColumns} fails.
+   * Returns the component of the repeatable {@code plan} that has {@code columns}, with at least
+   * those of its rows that are part of a row of {@code plan}.
    */
-  static List<PlanNode> splitPlan(
-      PlanNode plan, List<Expression> keys, Set<Column> failingColumns) {
-    JoinComponents split =
-        new JoinComponents(
-            Expressions.findColumns(Expressions.combineConjuncts(keys)), failingColumns);
+  static PlanNode reduceToComponent(PlanContext context, PlanNode plan, Set<Column> columns) {
+    JoinComponents split = new JoinComponents();
     split.collectSteps(plan);
     boolean hasProgress = true;
     while (hasProgress) {
       hasProgress = split.tryNextStep(false) || split.tryNextStep(true);
     }
-    return split.components;
+    int index = split.findComponentIndex(columns);
+    return index < 0 ? plan : split.requireMatches(context, split.components.remove(index));
+  }
+
+  /** Keeps those of {@code rows} that have a match in each of the other components. */
+  private PlanNode requireMatches(PlanContext context, PlanNode rows) {
+    PlanNode matched = rows;
+    for (PlanNode component : components) {
+      PlanNode pairs = Plans.join(JoinType.INNER, rows, component, Constant.TRUE);
+      List<Expression> tests =
+          pendingConjuncts.stream().filter(term -> PlanProperties.readsOnly(term, pairs)).toList();
+      PlanNode candidates =
+          tests.isEmpty() ? Plans.reduceToExistence(context, component) : component;
+      matched = Plans.join(JoinType.SEMI, matched, candidates, Expressions.combineConjuncts(tests));
+    }
+    return matched;
   }
 
   private boolean tryNextStep(boolean mayJoinAllPairs) {
@@ -65,24 +72,13 @@ final class JoinComponents {
     return false;
   }
 
-  /**
-   * Joins the components of {@code columns}, if the complete join has no key between them either.
-   */
+  /** Joins the components of {@code columns}, if at most one has several rows. */
   private void multiplyComponents(Collection<Column> columns) {
     List<PlanNode> factors =
         components.stream()
             .filter(component -> !Collections.disjoint(component.outputs(), columns))
             .toList();
-    if (factors.stream()
-            .filter(factor -> !Collections.disjoint(factor.outputs(), keyColumns))
-            .count()
-        > 1) {
-      return;
-    }
-    // Without the key, any other product can have far more pairs than the complete join compares.
-    if (factors.stream().filter(factor -> !PlanProperties.hasAtMostOneRow(factor)).count() > 1
-        && factors.stream()
-            .allMatch(factor -> Collections.disjoint(factor.outputs(), failingColumns))) {
+    if (factors.stream().filter(factor -> !PlanProperties.hasAtMostOneRow(factor)).count() > 1) {
       return;
     }
     factors.stream()
@@ -121,30 +117,21 @@ final class JoinComponents {
         join.children().forEach(this::collectSteps);
         addConjuncts(join.residual());
       }
-      case PlanNode.Join join
-          when !join.type().keepsUnmatchedRight()
-              && join.type() != JoinType.SINGLE
-              && !ExpressionProperties.canFail(join.residual()) -> {
-        collectSteps(join.left());
-        Set<Column> columns = Expressions.findColumns(join.residual());
-        join.right().outputs().forEach(columns::remove);
-        pendingSteps.add(
-            () ->
-                tryApply(columns, left -> Plans.rejoin(join, left, join.right(), join.residual())));
-      }
       default -> components.add(node);
     }
   }
 
   private void addConjuncts(Expression predicate) {
     for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
-      pendingSteps.add(
-          () ->
-              tryApply(
-                      Expressions.findColumns(conjunct),
-                      input -> new PlanNode.Filter(input, conjunct))
-                  || tryJoin(conjunct));
+      pendingConjuncts.add(conjunct);
+      pendingSteps.add(() -> tryAddConjunct(conjunct) && pendingConjuncts.remove(conjunct));
     }
+  }
+
+  private boolean tryAddConjunct(Expression conjunct) {
+    return tryApply(
+            Expressions.findColumns(conjunct), input -> new PlanNode.Filter(input, conjunct))
+        || tryJoin(conjunct);
   }
 
   private boolean tryApply(Collection<Column> columns, UnaryOperator<PlanNode> operator) {

@@ -36,6 +36,16 @@ public final class LazySharedInputs {
   }
 
   /**
+   * Returns whether {@code aggregate} is that of {@link #createDemandPlan}. No plan catches a
+   * demand, so it cannot be carried as a value.
+   */
+  static boolean isDemandPlan(PlanNode.Aggregate aggregate) {
+    return aggregate.input() instanceof PlanNode.Project project
+        && project.input() instanceof PlanNode.Filter filter
+        && ErrorCalls.isRaiseCall(filter.predicate());
+  }
+
+  /**
    * Returns a plan without rows that has the columns of {@code domain} and {@code outputs}. Its
    * filter, a grouping key and all values raise the demand, so no rewrite can derive anything about
    * the input's rows from it.

@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the plans of one statement share: identifiers, limits and subqueries not yet joined. */
 public final class PlanContext {
-  /** A guard that copies the plan so far copies all earlier guards, and so doubles the plan. */
-  private static final int MAX_GUARD_NODE_COUNT = 100;
-
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final Map<Column, Subquery> subqueries = new HashMap<>();
   private final Set<Column> joinedPlaceholders = new HashSet<>();
@@ -38,8 +35,8 @@ public final class PlanContext {
   private @Nullable LazySharedInputs lazyInputs;
   private OperandGuards operandGuards = OperandGuards.NONE;
   private boolean hasOmittedGuard;
-  private boolean hasKeyGuard;
-  private boolean allowsSpeculativeKeys;
+  private boolean hasEarlyError;
+  private FailingOperands failingOperands = new FailingOperands();
   private boolean hasSplitSharedInput;
   private int guardRequestCount;
   private int sharedCount;
@@ -53,11 +50,12 @@ public final class PlanContext {
 
   /**
    * Returns whether to evaluate a subquery that can fail on only the rows that outer rows need.
-   * That takes another copy of the outer plan, so a statement runs without guards first.
+   * That takes another copy of the outer plan, so a statement runs without guards first, and then
+   * with its errors as values.
    */
   boolean requestGuard() {
     guardRequestCount++;
-    return guardsSubqueries;
+    return guardsOperands();
   }
 
   void recordDomain(PlanNode domain) {
@@ -97,12 +95,12 @@ public final class PlanContext {
     lazyInputs = inputs;
   }
 
-  public void setAllowsSpeculativeKeys(boolean isAllowed) {
-    allowsSpeculativeKeys = isAllowed;
+  public void setFailingOperands(FailingOperands operands) {
+    failingOperands = operands;
   }
 
-  boolean allowsSpeculativeKeys() {
-    return allowsSpeculativeKeys;
+  FailingOperands getFailingOperands() {
+    return failingOperands;
   }
 
   boolean guardsOperands() {
@@ -115,23 +113,15 @@ public final class PlanContext {
     return operandGuards == OperandGuards.ALL;
   }
 
-  /** Returns whether {@link OperandGuards#BOUNDED} has left an operand without its guard. */
+  /** Records that an operator raises an error although a later one may drop its row. */
+  void recordEarlyError() {
+    hasEarlyError = true;
+  }
+
+  /** Returns whether the next level of {@link OperandGuards} can avoid an error of this plan. */
   public boolean hasOmittedGuard() {
-    return hasOmittedGuard;
-  }
-
-  /** Returns whether the guard of an operand may copy {@code plan}. */
-  boolean mayCopyForGuard(PlanNode plan) {
-    boolean isAllowed =
-        guardsOperands()
-            && (Plans.listNodes(plan).size() <= MAX_GUARD_NODE_COUNT || requestCostlyGuard());
-    hasKeyGuard |= isAllowed;
-    return isAllowed;
-  }
-
-  /** Returns whether a join key has a guard that {@link OperandGuards#NONE} omits. */
-  public boolean hasKeyGuard() {
-    return hasKeyGuard;
+    return hasEarlyError
+        && (guardsOperands() ? hasOmittedGuard : guardRequestCount > 0 || !subqueries.isEmpty());
   }
 
   boolean guardsSharedInputs() {

@@ -80,6 +80,10 @@ public final class PlanProperties {
     return !Collections.disjoint(Expressions.findColumns(expression), columns);
   }
 
+  static boolean readsOnly(Expression expression, PlanNode input) {
+    return input.outputs().containsAll(Expressions.findColumns(expression));
+  }
+
   /** Returns whether {@code plan} has no row whatever the stored tables hold. */
   public static boolean isEmpty(PlanNode plan) {
     return switch (plan) {

@@ -61,6 +61,16 @@ public final class Plans {
         : new PlanNode.Aggregate(input, columns, List.of(), false);
   }
 
+  /**
+   * Returns a plan with one TRUE value if {@code input} has a row. Unlike LIMIT 1, it is
+   * repeatable.
+   */
+  static PlanNode reduceToExistence(PlanContext context, PlanNode input) {
+    PlanBuilder builder = new PlanBuilder(context, input);
+    List<Column> keys = List.of(builder.addColumn(Constant.TRUE));
+    return distinct(builder.getPlan(), keys);
+  }
+
   /** Returns a join of any type but MARK. */
   public static PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {
     List<Column> outputs =

@@ -139,7 +139,7 @@ final class PredicatePullUp {
     return Optional.of(new Decorrelated(grouped, predicates, Map.of()));
   }
 
-  private static Set<Column> findInputColumns(PlanNode.Aggregate aggregate) {
+  static Set<Column> findInputColumns(PlanNode.Aggregate aggregate) {
     Set<Column> columns = new LinkedHashSet<>(aggregate.keys());
     for (AggregateCall call : aggregate.calls()) {
       columns.addAll(call.arguments());

@@ -96,7 +96,9 @@ final class SubqueryJoiner {
       join(JoinType.INNER, inner, Constant.TRUE);
       return Map.of();
     }
-    join(JoinType.LEFT, inner, Constant.TRUE);
+    // A SINGLE join tells ErrorDeferral that an error affects the value but not the row count.
+    boolean carriesErrors = outer.getContext().isGuarded() && PlanProperties.canFail(aggregate);
+    join(carriesErrors ? JoinType.SINGLE : JoinType.LEFT, inner, Constant.TRUE);
     Map<Column, Expression> values = new HashMap<>();
     for (AggregateCall call : aggregate.calls()) {
       values.put(call.output(), Conditions.fillEmptyGroup(call, call.output()));

@@ -48,23 +48,14 @@ final class BinderTest {
   }
 
   @Test
-  void lastPlanAfterAnErrorHasNoBranchThatRaisesTheErrorOfAKey() {
+  void planAfterAnErrorCopiesNoInputForAKeyThatHasNotFailed() {
     BoundQuery query =
         TestCatalogs.bindQuery(SNAPSHOT, "SELECT count(*) FROM t JOIN u ON t.c::int = u.a");
     TrivetException keyError = new TrivetException(SqlState.DIVISION_BY_ZERO, "division by zero");
 
-    PlanNode lastPlan =
-        requireNonNull(query.guardedQuery())
-            .runAfterError(
-                keyError,
-                guarded -> {
-                  if (streamNodes(guarded.root()).anyMatch(PlanNode.Union.class::isInstance)) {
-                    throw keyError;
-                  }
-                  return guarded.root();
-                });
+    PlanNode plan = requireNonNull(query.guardedQuery()).runAfterError(keyError, BoundQuery::root);
 
-    assertThat(streamNodes(lastPlan)).filteredOn(PlanNode.Scan.class::isInstance).hasSize(2);
+    assertThat(streamNodes(plan)).filteredOn(PlanNode.Scan.class::isInstance).hasSize(2);
   }
 
   @Test

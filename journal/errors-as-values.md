@@ -1,0 +1,38 @@
+# Errors as values in the plan that runs after an error
+
+**Problem.** Bugs [72](bug-072-unguarded-subqueries-and-sort-keys.md), [114](bug-114-errors-of-window-arguments-and-join-keys.md),
+[640](bug-640-key-guard-before-a-later-filter.md) and [711](bug-711-computed-key-of-a-subquery.md) had one cause. A join decided whether
+a failing row was needed, although later operators decide that. Each fix copied more of those operators below the join, and left a remainder.
+
+**Design.** The first plan is unchanged, and raises eagerly. In the plan after an error, a value can be an error, and a row can be
+uncertain: it stands for any number of rows with its known values. Filters, joins, aggregates and unions pass both on in `TEXT`
+columns. They drop an uncertain row only if they would drop all rows that it stands for. Other operators and the root raise the error.
+
+- An inner join emits a row whose key fails once, with errors for the other inputs' columns. A semi join tests the remaining conjuncts.
+- Other joins find the affected left rows with a mark join. An error overrides a match, because a group can lack rows whose key failed.
+- Both take a copy of an input, so only operands that have really failed get one. Others remain hash keys, and report their first failure.
+  The statement then runs again. Most fallible keys, such as `id + 1`, never fail.
+
+`JoinKeyGuards`, `SpeculativeKeys`, the guard of a subquery's predicates and the last run without guards are deleted.
+
+**Oracle.** Whether PostgreSQL raises an error depends on its plan. So `FallibleJoinTest` replaces each failing cast by seven
+substitutes, and requires that an answer is PostgreSQL's for all of them.
+
+Of 3,000 statements (seeds 101 to 106), 4b242d6e raised an error in 224 that PostgreSQL answers.
+
+**Options and failures.**
+
+- Letting a failed key match every row is exact, but quadratic in a column of invalid values. It was not built.
+- A wildcard key in the hash join needs a broadcast in each partitioned join, and code on the path of correct queries. It was not built.
+- The first version kept the domains that guard subqueries. Their copies multiplied with those of failing keys, and 43 of 1,200 statements
+  got a further error; the ten that were read were all 54001. Now the first plan after an error has no guards.
+- `LIMIT 1` as the test for an empty input is not repeatable, so a later copy failed `PlanCopies.checkSingleEvaluation`. It is an aggregate now.
+- A stored column of errors can be a dictionary with an empty entry for NULL, on which `raise_error` failed with an internal error.
+- PostgreSQL avoids many errors by making outer joins inner ones. The optimizer's rule for that (`NullRejection`) now also runs before errors are placed.
+- A filter above an outer join could not reject a column that a failed key below had made unknown. `EarlyFilters` applies it to the inputs too.
+- Carried through its aggregate, the demand for a shared input became a constant predicate, and `unneeded_ctes.sql` failed. It is raised in place.
+
+**Remainder.** No error passes through a window's keys, a sort, `LIMIT`, grouping sets, a full join, a CTE with several uses or a volatile call. A cardinality
+violation is not a value, nor is the error of an operand that reads both inputs of an outer join or subquery. Only plans with one of these
+fall back to guarded subqueries, with the size limit of bug 72. If several right rows of an outer join fail, the message can be that of another one.
+A failed row is compared with the whole other input if an inequality or a second failing key also connects the two.

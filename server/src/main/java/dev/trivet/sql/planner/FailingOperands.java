@@ -1,0 +1,80 @@
+package dev.trivet.sql.planner;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.ErrorCalls;
+import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The operands of join conditions that have failed in earlier runs of one statement. Carrying an
+ * error through a join takes a further join, so an operand is first evaluated in a form that
+ * reports its first failure. The statement then runs again, and carries that operand's errors.
+ */
+public final class FailingOperands {
+  private static final String REPORT_PREFIX = "the statement runs again with its failing operand ";
+
+  private final Map<Expression, String> reportsByOperand = new HashMap<>();
+  private final Set<String> receivedReports = new HashSet<>();
+
+  /** Returns whether {@code error} reports an operand that was not known to fail. */
+  public boolean recordFailure(TrivetException error) {
+    String message = String.valueOf(error.getMessage());
+    return error.getSqlState() == SqlState.CARDINALITY_VIOLATION
+        && reportsByOperand.containsValue(message)
+        && receivedReports.add(message);
+  }
+
+  boolean hasFailed(Expression operand) {
+    return ExpressionProperties.canFail(operand) && receivedReports.contains(getReport(operand));
+  }
+
+  /** Returns the conjuncts that hold where {@code comparison} is true and has no error. */
+  List<Expression> listMatchTests(Expression comparison) {
+    List<Expression> tests = new ArrayList<>();
+    tests.add(Expressions.mapChildren(comparison, this::hideErrors));
+    // IS NOT DISTINCT FROM would match the NULL that replaces an error.
+    Expressions.getChildren(comparison).stream()
+        .filter(this::hasFailed)
+        .forEach(operand -> tests.add(Conditions.isNull(ErrorCalls.catchError(operand))));
+    return tests;
+  }
+
+  /**
+   * Returns {@code operand} without its errors. They are NULL if it is known to fail, and otherwise
+   * raise its report, which no plan catches.
+   */
+  Expression hideErrors(Expression operand) {
+    if (!ExpressionProperties.canFail(operand) || hasFailed(operand)) {
+      return ErrorValues.replaceWithNull(operand);
+    }
+    Expression report =
+        ErrorCalls.createFailingPredicate(
+            new TrivetException(SqlState.CARDINALITY_VIOLATION, getReport(operand)));
+    Expression unreachable = Constant.ofNull(operand.type());
+    return new Expression.Case(
+        List.of(Conditions.isNull(ErrorCalls.catchError(operand)), report),
+        List.of(operand, unreachable),
+        unreachable);
+  }
+
+  /** Ignores the identifiers of columns, which differ between bindings and copies of a plan. */
+  private String getReport(Expression operand) {
+    Map<Column, Column> normalized = new HashMap<>();
+    for (Column column : Expressions.findColumns(operand)) {
+      normalized.put(column, new Column(0, column.name(), column.type()));
+    }
+    String nextReport = REPORT_PREFIX + reportsByOperand.size();
+    return reportsByOperand.computeIfAbsent(
+        Expressions.substitute(operand, normalized), _ -> nextReport);
+  }
+}
