@@ -45,10 +45,7 @@ record PrivilegeEdits(Statement.PrivilegeChange change, List<Long> granteeIds) {
   }
 
   AclEdit createEdit(Map<Privilege, Long> grantorIds) {
-    if (!change.revoke()
-        && change.grantOption()
-        && change.grantees().contains(PUBLIC)
-        && !grantorIds.isEmpty()) {
+    if (!change.revoke() && change.grantOption() && change.grantees().contains(PUBLIC)) {
       throw new TrivetException(
           SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
     }
