@@ -49,10 +49,8 @@ public final class LongVectorBuilder extends VectorBuilder {
       output[offset + i] = input[rows[i]];
     }
     boolean[] nulls = source.nulls();
-    for (int i = start; nulls != null && i < end; i++) {
-      if (nulls[rows[i]]) {
-        markNull(offset + i);
-      }
+    if (nulls != null) {
+      gatherNulls(nulls, rows, start, end);
     }
     rowCount += end - start;
   }

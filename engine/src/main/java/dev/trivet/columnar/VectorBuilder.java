@@ -57,6 +57,25 @@ public abstract sealed class VectorBuilder permits LongVectorBuilder, BytesVecto
     hasNulls = true;
   }
 
+  /**
+   * Copies the flags of {@code rows} to the rows from {@link #rowCount}, without a branch on them.
+   */
+  void gatherNulls(boolean[] input, int[] rows, int start, int end) {
+    int offset = rowCount - start;
+    if (offset + end > nulls.length) {
+      nulls =
+          Arrays.copyOf(nulls, Math.max(offset + end, Integer.highestOneBit(offset + end - 1) * 2));
+    }
+    boolean[] output = nulls;
+    boolean hasAnyNull = hasNulls;
+    for (int i = start; i < end; i++) {
+      boolean isNull = input[rows[i]];
+      output[offset + i] = isNull;
+      hasAnyNull |= isNull;
+    }
+    hasNulls = hasAnyNull;
+  }
+
   boolean @Nullable [] buildNulls() {
     if (!hasNulls) {
       return null;

@@ -24,6 +24,14 @@ record ChunkBlocks(byte[] data, int[] starts) {
     return true;
   }
 
+  int countPresentPages() {
+    int pageCount = 0;
+    for (int block = ChunkIndex.HEADER_BLOCK + 1; block < starts.length; block++) {
+      pageCount += starts[block] == ABSENT ? 0 : 1;
+    }
+    return pageCount;
+  }
+
   /** Returns the length of the blocks that this or {@code other} has. */
   int getUnionLength(ChunkBlocks other, ChunkIndex index) {
     int length = 0;

@@ -145,19 +145,18 @@ final class FilterChain {
   }
 
   private int applyStage(Stage stage, PageCursor cursor, int count) {
-    Batch page = cursor.readColumns(stage.columns, selection, count);
-    PageRuns runs = stage.acceptsRuns ? cursor.getRuns(stage.columns[0]) : null;
+    PageRuns runs = stage.acceptsRuns ? cursor.readRuns(stage.columns[0]) : null;
     stage.cost = runs == null ? Math.max(1, stage.columns.length) : RUN_COST;
     if (runs == null || runs.count() * MIN_ROWS_PER_TESTED_RUN > count) {
-      return selectRows(stage, page, count);
+      return selectRows(stage, cursor, count);
     }
     int passedRunCount = stage.filter.select(new Batch(runs.count(), runs.values()), passed);
     if (passedRunCount == 0 || passedRunCount == runs.count()) {
       return passedRunCount == 0 ? 0 : count;
     }
-    return count == page.rowCount()
+    return count == cursor.getRowCount()
         ? selectRuns(runs.lengths(), passedRunCount)
-        : selectRows(stage, page, count);
+        : selectRows(stage, cursor, count);
   }
 
   /** Selects all rows of the runs in {@link #passed}. */
@@ -178,8 +177,9 @@ final class FilterChain {
     return count;
   }
 
-  private int selectRows(Stage stage, Batch page, int count) {
+  private int selectRows(Stage stage, PageCursor cursor, int count) {
     int[] rows = selection;
+    Batch page = cursor.readColumns(stage.columns, rows, count);
     int passedCount = stage.filter.select(stage.gatherer.filter(page, rows, count), passed);
     if (passedCount < count) {
       for (int i = 0; i < passedCount; i++) {

@@ -42,7 +42,7 @@ final class PageCursor {
     prepareReaders(rowGroup);
     deletions = rowGroup.awaitDeletions();
     for (SliceRead read : morsel.rowGroup().slices) {
-      getReader(read.slice.column()).startChunk(read.awaitBlocks());
+      getReader(read.slice.column()).startChunk(read.awaitBlocks(), read.packedChunk);
     }
 
     pages = morsel.rowGroup().pages;
@@ -99,13 +99,13 @@ final class PageCursor {
     return new Batch(getRowCount(), vectors);
   }
 
-  /** Returns the runs of a column that {@link #readColumns} has decoded, or null if it has none. */
-  @Nullable PageRuns getRuns(int column) {
+  /** Returns the current page of a table column as runs, or null unless it is stored so. */
+  @Nullable PageRuns readRuns(int column) {
     int storedIndex = getRowGroup().findStoredIndex(column);
     return storedIndex == StoredColumns.ABSENT
             || getRowGroup().index.getChunk(storedIndex).reference().isPresent()
         ? null
-        : getReader(storedIndex).getRuns();
+        : getReader(storedIndex).readRuns(page, getRowCount());
   }
 
   private Vector readColumn(int column, PageRows rows) {

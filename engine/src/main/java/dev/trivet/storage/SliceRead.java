@@ -11,6 +11,7 @@ final class SliceRead {
   final ScanSection section;
   final Slice slice;
   final int length;
+  final @Nullable PackedChunk packedChunk;
 
   /** The scan's slice that a disk reaches next without a seek. */
   @Nullable SliceRead successor;
@@ -31,7 +32,9 @@ final class SliceRead {
     this.slice = slice;
     this.cache = cache;
     length = slice.getLength();
-    blocks = cache == null ? null : cache.findBlocks(createKey(), slice.blocks());
+    BufferCache.Hit hit = cache == null ? null : cache.findBlocks(createKey(), slice.blocks());
+    blocks = hit == null ? null : hit.blocks();
+    packedChunk = hit == null ? null : hit.packedChunk();
     isPending = blocks == null;
   }
 

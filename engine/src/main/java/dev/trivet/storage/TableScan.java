@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.io.TimeSlice;
 import dev.trivet.storage.MorselQueue.Morsel;
 import java.util.List;
@@ -51,6 +52,9 @@ final class TableScan implements BatchReader {
   public @Nullable Batch read() {
     output.clear();
     while (output.getRowCount() * 2L < batchRowCount && hasSelectedRows()) {
+      if (output.getRowCount() > 0 && selectedCount == ChunkEncoder.PAGE_ROW_COUNT) {
+        break; // Appending a part of this page would make every later full page a copy too.
+      }
       Batch page = cursor.readColumns(outputColumns, filters.getSelection(), selectedCount);
       int end = (int) Math.min(selectedCount, (long) emittedCount + getFreeRowCount());
       int start = emittedCount;

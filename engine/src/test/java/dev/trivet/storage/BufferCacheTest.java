@@ -2,9 +2,16 @@ package dev.trivet.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.encoding.ByteInput;
+import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.columnar.encoding.ChunkDecoder;
+import dev.trivet.columnar.encoding.ChunkEncoder;
+import dev.trivet.columnar.encoding.PackedPage;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.storage.BufferCache.ChunkKey;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +63,87 @@ class BufferCacheTest {
   void deletedLoadsReturnTheirMemory() {
     IntStream.range(0, 5).forEach(cache::removeLoad);
     assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void packedPagesNeverEvictBlocks() {
+    IntStream.range(0, 40).forEach(_ -> assertThat(packChunk(0)).isFalse());
+    assertThat(listCachedLoads()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void blocksAndQueriesEvictEvenTheMostUsedPackedPagesFirst() {
+    cache.removeLoad(2);
+    IntStream.range(0, 5).forEach(_ -> assertThat(packChunk(0)).isTrue());
+    PackedChunk heldByScan = findPackedChunk(0);
+    try (var reservation = pool.createReservation()) {
+      assertThat(reservation.tryResize(20_000)).isTrue();
+      assertThat(heldByScan.findPage(0)).isNull();
+      assertThat(listCachedLoads()).containsExactly(0, 1);
+    }
+    assertThat(packChunk(0)).isTrue();
+    heldByScan = findPackedChunk(0);
+    scanChunk(4);
+    assertThat(heldByScan.findPage(0)).isNull();
+    assertThat(listCachedLoads()).containsExactly(0, 1, 4);
+  }
+
+  @Test
+  void packedPagesReplaceOnlyLessUsedOnes() {
+    cache.removeLoad(2);
+    assertThat(packChunk(0)).isTrue();
+    assertThat(packChunk(1)).isFalse();
+    IntStream.range(0, 10).forEach(_ -> scanChunk(1));
+    assertThat(packChunk(1)).isTrue();
+    assertThat(packChunk(0)).isFalse();
+  }
+
+  @Test
+  void packingBacksOffWhileEveryQueryEvictsItsPages() {
+    cache.removeLoad(2);
+    int packedCount = 0;
+    for (int query = 0; query < 18; query++) {
+      packedCount += packChunk(0) ? 1 : 0;
+      try (var reservation = pool.createReservation()) {
+        assertThat(reservation.tryResize(20_000)).isTrue();
+      }
+    }
+    assertThat(packedCount).isEqualTo(2);
+  }
+
+  @Test
+  void deletedLoadsReturnPackedMemoryWhileAScanOffersPages() {
+    cache.removeLoad(2);
+    assertThat(packChunk(0)).isTrue();
+    PackedChunk heldByScan = findPackedChunk(0);
+    IntStream.range(0, 5).forEach(cache::removeLoad);
+    heldByScan.offerPage(0, createPackedPage());
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  /** Hits a chunk as a scan does, and returns whether its packed page is then cached. */
+  private boolean packChunk(int loadId) {
+    PackedChunk chunk = findPackedChunk(loadId);
+    if (chunk != null && chunk.isAccepting()) {
+      chunk.offerPage(0, createPackedPage());
+    }
+    return chunk != null && chunk.findPage(0) != null;
+  }
+
+  private PackedChunk findPackedChunk(int loadId) {
+    return cache.findBlocks(createKey(loadId), BLOCKS).packedChunk();
+  }
+
+  /** Returns a page of about 16,500 bytes. */
+  private static PackedPage createPackedPage() {
+    long[] values = new SplittableRandom(1).longs(ChunkEncoder.PAGE_ROW_COUNT).toArray();
+    ByteOutput output = new ByteOutput();
+    new ChunkEncoder().encodeLongs(new LongVector(values, null), values.length, output);
+    output.writePadding();
+    ByteInput input = new ByteInput(output.toByteArray(), 0);
+    ChunkDecoder decoder = new ChunkDecoder(true);
+    decoder.readHeader(input);
+    return decoder.packPage(input, values.length);
   }
 
   private void scanChunk(int loadId) {

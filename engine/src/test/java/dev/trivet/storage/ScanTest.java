@@ -22,8 +22,10 @@ import dev.trivet.io.DiskRates;
 import dev.trivet.io.Futures;
 import dev.trivet.io.TokenBucket;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
@@ -119,6 +121,33 @@ class ScanTest {
     assertThat(countRows(cluster.scanRows("a", scan)))
         .isEqualTo(
             countRows(selectRows(row -> days.testRow(row) && variants.testRow(row), outputs)));
+  }
+
+  @Test
+  void cachedScansReturnTheSameRowsWhilePagesArePackedAndEvicted(@TempDir Path directory) {
+    try (StorageCluster cached = new StorageCluster(directory)) {
+      Batch rows = EventTable.createRows(0, 40_000);
+      TableVersion version = createVersion(LAYOUT, cached.loadRows(LAYOUT, rows));
+      List<List<Object>> storedRows = StorageCluster.toRows(rows);
+      int[] outputs = {ID, DAY, ITEM, VARIANT, COLOR, CODE};
+      SplittableRandom random = new SplittableRandom(1);
+      for (int trial = 0; trial < 40; trial++) {
+        RangeFilter days = new RangeFilter(DAY, random.nextInt(50), random.nextInt(50, 100));
+        RangeFilter items = new RangeFilter(ITEM, trial % 2, 8000 >> random.nextInt(8));
+        ScanRequest scan = createScan(version, outputs, List.of(days, items), 2048, true);
+        List<List<Object>> actual = new ArrayList<>();
+        try (BatchReader reader = cached.getNode("a").storage().openScan(scan)) {
+          for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
+            if (random.nextInt(10) == 0) {
+              cached.getNode("a").cache().evictBytes(random.nextInt(400_000));
+            }
+            actual.addAll(StorageCluster.toRows(batch));
+          }
+        }
+        var expected = storedRows.stream().filter(days::testRow).filter(items::testRow).toList();
+        assertThat(countRows(actual)).as("trial %d", trial).isEqualTo(countRows(expected));
+      }
+    }
   }
 
   @ParameterizedTest

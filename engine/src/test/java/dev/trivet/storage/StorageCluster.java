@@ -47,7 +47,12 @@ final class StorageCluster implements AutoCloseable {
   private static final String SECRET = "secret";
   private static final long MEMORY_BYTES = 2 << 20;
 
-  record Node(Transport transport, List<Disk> disks, Storage storage, AtomicLong reservedBytes) {}
+  record Node(
+      Transport transport,
+      List<Disk> disks,
+      Storage storage,
+      AtomicLong reservedBytes,
+      BufferCache cache) {}
 
   final Transport client = new Transport(TransportConfig.forLoopback("client", SECRET));
   private final Path directory;
@@ -131,6 +136,7 @@ final class StorageCluster implements AutoCloseable {
     Transport transport = new Transport(TransportConfig.forLoopback(nodeId, SECRET));
     Sizing sizing = sizings.getOrDefault(nodeId, new Sizing(MEMORY_BYTES, 1));
     AtomicLong reservedBytes = new AtomicLong();
+    BufferCache cache = new BufferCache(bytes -> bytes <= MEMORY_BYTES);
     try {
       Storage storage =
           new Storage(
@@ -142,10 +148,10 @@ final class StorageCluster implements AutoCloseable {
                 return bytes <= sizing.memoryBytes();
               },
               _ -> () -> {},
-              new BufferCache(bytes -> bytes <= MEMORY_BYTES),
+              cache,
               new CpuScheduler(1),
               /* needsAdmission= */ false);
-      nodes.put(nodeId, new Node(transport, disks, storage, reservedBytes));
+      nodes.put(nodeId, new Node(transport, disks, storage, reservedBytes, cache));
     } catch (RuntimeException e) {
       transport.close();
       throw e;

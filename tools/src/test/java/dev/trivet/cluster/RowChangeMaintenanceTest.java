@@ -114,6 +114,50 @@ class RowChangeMaintenanceTest extends ClusterFixture {
     assertThat(runStatement(TOTALS)).containsExactly("990 990");
   }
 
+  @Test
+  void cachedScansFollowDeletionsAlterationsCompactionAndRepair() throws SQLException {
+    startClusterWithRows(100_000);
+    assertCachedScansEqualDiskScans("note");
+    runStatement("DELETE FROM t WHERE id % 100 = 0");
+    runStatement("UPDATE t SET amount = 2, note = NULL WHERE id % 100 = 1");
+    assertCachedScansEqualDiskScans("note");
+    runStatement("ALTER TABLE t DROP note, ADD extra bigint");
+    runStatement("UPDATE t SET extra = id * 1000 WHERE id % 100 = 70");
+    assertCachedScansEqualDiskScans("extra");
+    String sizeQuery = "SELECT stored_bytes FROM system.tables";
+    long initialBytes = Long.parseLong(runStatement(sizeQuery).getFirst());
+    runStatement("DELETE FROM t WHERE day < DATE '2024-01-01' + 50");
+    InProcessCluster.waitUntil(
+        "the load is rewritten",
+        () -> Long.parseLong(runStatement(sizeQuery).getFirst()) < 0.6 * initialBytes);
+    assertCachedScansEqualDiskScans("extra");
+    cluster.killNode("worker-0");
+    eraseDisks("worker-0");
+    assertCachedScansEqualDiskScans("extra");
+    cluster.startNode("worker-0");
+    waitForReadyWorkers();
+    assertCachedScansEqualDiskScans("extra");
+    getClient().splitBuckets();
+    waitForBalance();
+    assertCachedScansEqualDiskScans("extra");
+    assertThat(runStatement(TOTALS)).containsExactly("50000 50000");
+  }
+
+  /** The first cached scan keeps blocks, the second packs pages, and the third reads those. */
+  private void assertCachedScansEqualDiskScans(String column) throws SQLException {
+    String query =
+        "SELECT concat_ws(' ', day, count(*), sum(id * amount), min(%s)) FROM t WHERE id %% 3 > 0 GROUP BY day ORDER BY day"
+            .formatted(column);
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, "SET trivet.buffer_cache = off");
+      List<String> expected = Jdbc.queryStrings(connection, query);
+      Jdbc.execute(connection, "SET trivet.buffer_cache = on");
+      for (int scan = 0; scan < 3; scan++) {
+        assertThat(Jdbc.queryStrings(connection, query)).isNotEmpty().isEqualTo(expected);
+      }
+    }
+  }
+
   private void startClusterWithRows(int rowCount) {
     startCluster(1, 3);
     runStatement(

@@ -38,18 +38,28 @@ public final class ChunkDecoder {
     if (!isLong && dictionary == null) {
       return stringDecoder.readPage(input, rows.rowCount());
     }
-    return applyDictionary(longDecoder.readPage(input, rows));
+    return applyDictionary(longDecoder.readPage(input, rows), dictionary);
   }
 
-  /** Returns the last page as runs, or null unless it is stored so. */
-  public @Nullable PageRuns getRuns() {
-    PageRuns runs = isLong || dictionary != null ? longDecoder.getRuns() : null;
+  /** Returns a page as runs, or null without moving {@code input} unless it is stored so. */
+  public @Nullable PageRuns readRuns(ByteInput input, int rowCount) {
+    PageRuns runs = isLong || dictionary != null ? longDecoder.readRuns(input, rowCount) : null;
+    return runs == null || dictionary == null
+        ? runs
+        : new PageRuns(
+            runs.count(), applyDictionary((LongVector) runs.values(), dictionary), runs.lengths());
+  }
+
+  /** Returns a whole page of the current chunk in the form that the buffer cache keeps. */
+  public PackedPage packPage(ByteInput input, int rowCount) {
+    PageRuns runs = readRuns(input, rowCount);
+    long divisor = longDecoder.getDivisor();
     return runs == null
-        ? null
-        : new PageRuns(runs.count(), applyDictionary((LongVector) runs.values()), runs.lengths());
+        ? PackedPage.packRows(readPage(input, PageRows.ofAll(rowCount)), rowCount, divisor)
+        : PackedPage.packRuns(runs, divisor);
   }
 
-  private Vector applyDictionary(LongVector longs) {
+  static Vector applyDictionary(LongVector longs, @Nullable Dictionary dictionary) {
     return dictionary == null
         ? longs
         : new DictionaryVector(longs.values(), dictionary, longs.nulls());

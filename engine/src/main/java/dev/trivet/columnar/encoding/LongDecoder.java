@@ -1,26 +1,20 @@
 package dev.trivet.columnar.encoding;
 
-import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.LongVector;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes what {@link LongEncoder} wrote, into reused arrays. */
 final class LongDecoder {
   private static final Transform[] TRANSFORMS = Transform.values();
-  private static final int MIN_FILLED_RUN_LENGTH = 64;
 
   private final BinDecoder lengthDecoder = new BinDecoder();
   private final BinDecoder residualDecoder = new BinDecoder();
-  private long[] expandedValues = new long[0];
-  private boolean[] expandedNulls = new boolean[0];
+  private final RunExpander runExpander = new RunExpander();
   private Transform transform = Transform.NONE;
   private long divisor;
   private boolean hasRuns;
-  private @Nullable PageRuns lastRuns;
 
   void readModel(ByteInput input) {
-    lastRuns = null;
     int flags = input.readByte();
     transform = TRANSFORMS[flags & LongEncoder.TRANSFORM_MASK];
     divisor = (flags & LongEncoder.HAS_DIVISOR) == 0 ? 1 : input.readVarLong();
@@ -33,35 +27,27 @@ final class LongDecoder {
 
   /** Returns a page, valid until the next call. */
   LongVector readPage(ByteInput input, PageRows rows) {
-    int rowCount = rows.rowCount();
-    if (!hasRuns && transform != Transform.DELTA && residualDecoder.isConstant()) {
-      LongVector constant = readValues(input, PageRows.ofAll(rowCount));
-      lastRuns = new PageRuns(1, constant, new long[] {rowCount});
-      return constant;
-    }
-    if (!hasRuns) {
-      return readValues(input, transform == Transform.DELTA ? PageRows.ofAll(rowCount) : rows);
-    }
-    if (expandedValues.length < rowCount) {
-      expandedValues = HeapAccount.allocateLongs(rowCount);
-      expandedNulls = new boolean[rowCount];
-    }
-    int runCount = input.readVarInt();
-    long[] lengths = lengthDecoder.readValues(input, PageRows.ofAll(runCount)).values();
-    LongVector runs = readValues(input, PageRows.ofAll(runCount));
-    lastRuns = new PageRuns(runCount, runs, lengths);
-    expandValues(runs.values(), lengths, runCount, rowCount);
-    boolean[] runNulls = runs.nulls();
-    for (int run = 0, row = 0; runNulls != null && run < runCount; run++) {
-      Arrays.fill(expandedNulls, row, row + (int) lengths[run], runNulls[run]);
-      row += (int) lengths[run];
-    }
-    return new LongVector(expandedValues, runNulls == null ? null : expandedNulls);
+    PageRuns runs = readRuns(input, rows.rowCount());
+    return runs == null
+        ? readValues(input, transform == Transform.DELTA ? PageRows.ofAll(rows.rowCount()) : rows)
+        : (LongVector) runExpander.expandRuns(runs, rows);
   }
 
-  /** Returns the runs of the last page, or null if the chunk stores single rows. */
-  @Nullable PageRuns getRuns() {
-    return lastRuns;
+  /** Returns a page as runs, or null without moving {@code input} if the chunk stores rows. */
+  @Nullable PageRuns readRuns(ByteInput input, int rowCount) {
+    if (hasRuns) {
+      PageRows runs = PageRows.ofAll(input.readVarInt());
+      long[] lengths = lengthDecoder.readValues(input, runs).values();
+      return new PageRuns(runs.rowCount(), readValues(input, runs), lengths);
+    }
+    return transform != Transform.DELTA && residualDecoder.isConstant()
+        ? new PageRuns(1, readValues(input, PageRows.ofAll(1)), new long[] {rowCount})
+        : null;
+  }
+
+  /** Returns a positive divisor of all values of the chunk. */
+  long getDivisor() {
+    return divisor;
   }
 
   private LongVector readValues(ByteInput input, PageRows rows) {
@@ -70,32 +56,12 @@ final class LongDecoder {
     LongVector vector = residualDecoder.readValues(input, rows);
     transform.invert(vector.values(), count, base);
     if (divisor != 1) {
-      multiply(vector.values(), count, divisor);
+      multiplyValues(vector.values(), count, divisor);
     }
     return vector;
   }
 
-  private void expandValues(long[] runValues, long[] lengths, int runCount, int rowCount) {
-    long[] output = expandedValues;
-    if (runCount * MIN_FILLED_RUN_LENGTH <= rowCount) {
-      for (int run = 0, row = 0; run < runCount; run++) {
-        Arrays.fill(output, row, row + (int) lengths[run], runValues[run]);
-        row += (int) lengths[run];
-      }
-      return;
-    }
-    // A loop per short run would mispredict at every end, so write each step and sum the steps.
-    Arrays.fill(output, 0, rowCount, 0);
-    long previous = 0;
-    for (int run = 0, row = 0; run < runCount; run++) {
-      output[row] = runValues[run] - previous;
-      previous = runValues[run];
-      row += (int) lengths[run];
-    }
-    Transform.DELTA.invert(output, rowCount, 0);
-  }
-
-  private static void multiply(long[] values, int count, long factor) {
+  static void multiplyValues(long[] values, int count, long factor) {
     for (int row = 0; row < count; row++) {
       values[row] *= factor;
     }

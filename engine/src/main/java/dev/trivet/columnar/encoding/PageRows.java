@@ -3,7 +3,8 @@ package dev.trivet.columnar.encoding;
 /**
  * The rows of a page that a reader needs. A decoder may leave arbitrary values in the others.
  *
- * @param selection its first {@code selectedCount} elements are the rows, unless that is all rows
+ * @param selection its first {@code selectedCount} elements are the rows in ascending order, unless
+ *     that is all rows
  */
 public record PageRows(int rowCount, int[] selection, int selectedCount) {
   private static final int[] NO_SELECTION = new int[0];

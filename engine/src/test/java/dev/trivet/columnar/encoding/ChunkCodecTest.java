@@ -12,15 +12,19 @@ import dev.trivet.columnar.VectorGatherer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ChunkCodecTest {
   private static final int TRIAL_COUNT = Integer.getInteger("trivet.fuzz.trials", 600);
 
   private final SplittableRandom random = new SplittableRandom(Long.getLong("trivet.fuzz.seed", 1));
   private final ChunkEncoder encoder = new ChunkEncoder();
+  private final PageBuffer valueBuffer = new PageBuffer();
 
   @Test
   void randomLongsRoundTrip() {
@@ -61,6 +65,22 @@ class ChunkCodecTest {
     assertThat(measureBitsPerValue(row -> runValues[row / 50])).isLessThan(0.65);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "255, 1", "256, 2", "65535, 2", "65536, 4", "4294967295, 4", "4294967296, 8"})
+  void packedValuesUseTheNarrowestElements(long range, int expectedElementBytes) {
+    long divisor = 1_000_000;
+    long[] values = new long[PAGE_ROW_COUNT];
+    Arrays.setAll(values, row -> (row % 2 * range - 70_000) * divisor);
+    boolean[] nulls = new boolean[PAGE_ROW_COUNT];
+    nulls[0] = true;
+    values[0] = Long.MAX_VALUE;
+    LongVector vector = new LongVector(values, nulls);
+    List<Object> expected = toValues(vector, PAGE_ROW_COUNT);
+    PackedPage packed = PackedPage.packRows(vector, PAGE_ROW_COUNT, divisor);
+    assertThat(packed.getRetainedBytes() / PAGE_ROW_COUNT).isEqualTo(expectedElementBytes);
+    checkSelections(expected, rows -> readPackedPage(packed, rows));
+  }
+
   private double measureBitsPerValue(IntToLongFunction generator) {
     long[] values = new long[100_000];
     Arrays.setAll(values, generator);
@@ -83,20 +103,42 @@ class ChunkCodecTest {
     for (int page = ends.length - 2; page >= 0; page--) {
       int start = page * PAGE_ROW_COUNT;
       int count = Math.min(PAGE_ROW_COUNT, rowCount - start);
-      int[] rows = IntStream.range(0, count).filter(_ -> random.nextInt(10) == 0).toArray();
-      Vector sparse =
-          decoder.readPage(new ByteInput(data, ends[page]), new PageRows(count, rows, rows.length));
-      assertThat(toValues(new VectorGatherer().gather(sparse, rows, rows.length), rows.length))
-          .isEqualTo(Arrays.stream(rows).mapToObj(row -> expected.get(start + row)).toList());
-      ByteInput input = new ByteInput(data, ends[page]);
-      Vector decoded = decoder.readPage(input, PageRows.ofAll(count));
-      assertThat(toValues(decoded, count)).isEqualTo(expected.subList(start, start + count));
+      List<Object> expectedPage = expected.subList(start, start + count);
+      int offset = ends[page];
+      checkSelections(expectedPage, rows -> decoder.readPage(new ByteInput(data, offset), rows));
+      ByteInput input = new ByteInput(data, offset);
+      assertThat(toValues(decoder.readPage(input, PageRows.ofAll(count)), count))
+          .isEqualTo(expectedPage);
       assertThat(input.getPosition()).isEqualTo(ends[page + 1]);
-      if (decoded instanceof DictionaryVector coded) {
-        assertThat(Arrays.stream(coded.codes(), 0, count).filter(code -> isOutside(code, coded)))
+
+      PackedPage packed = decoder.packPage(new ByteInput(data, offset), count).detachStrings(null);
+      // Overwrites the decoder's arrays, which the packed page must not share.
+      var _ =
+          decoder.readPage(
+              new ByteInput(data, ends[0]), PageRows.ofAll(Math.min(PAGE_ROW_COUNT, rowCount)));
+      checkSelections(expectedPage, rows -> readPackedPage(packed, rows));
+    }
+  }
+
+  private void checkSelections(List<Object> expected, Function<PageRows, Vector> reader) {
+    for (int stride : new int[] {40, 10, 1}) {
+      int[] rows =
+          IntStream.range(0, expected.size()).filter(_ -> random.nextInt(stride) == 0).toArray();
+      Vector page = reader.apply(new PageRows(expected.size(), rows, rows.length));
+      assertThat(toValues(new VectorGatherer().gather(page, rows, rows.length), rows.length))
+          .isEqualTo(Arrays.stream(rows).mapToObj(expected::get).toList());
+      if (page instanceof DictionaryVector coded) {
+        assertThat(Arrays.stream(rows).filter(row -> isOutside(coded.codes()[row], coded)))
             .isEmpty();
       }
     }
+  }
+
+  private Vector readPackedPage(PackedPage packed, PageRows rows) {
+    PageRuns runs = packed.readRuns(valueBuffer, new PageBuffer());
+    return runs == null
+        ? packed.readRows(rows, valueBuffer)
+        : new RunExpander().expandRuns(runs, rows);
   }
 
   private static boolean isOutside(long code, DictionaryVector vector) {
