@@ -11,6 +11,7 @@ import dev.trivet.plan.Routing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * One worker's part of the exchanges of one fragment attempt.
@@ -21,7 +22,8 @@ import java.util.Map;
 public final class FragmentExchanges implements AutoCloseable {
   private final Attempt attempt;
   private final Runnable onClose;
-  private final Map<Integer, Exchange> exchanges = new HashMap<>();
+  private final Map<Integer, Exchange> exchanges = new ConcurrentHashMap<>();
+  private final Map<Integer, RequestExchange> requestExchanges = new HashMap<>();
   private final Map<Integer, Channel> channels = new HashMap<>();
 
   FragmentExchanges(Attempt attempt, List<ExchangeSpec> specs, Runnable onClose) {
@@ -29,17 +31,27 @@ public final class FragmentExchanges implements AutoCloseable {
     this.onClose = onClose;
     Messenger messenger = new Messenger(attempt);
     for (ExchangeSpec spec : specs) {
+      if (spec.routing() instanceof Routing.Lookup) {
+        requestExchanges.put(spec.id(), new RequestExchange(attempt, messenger, spec));
+        addChannels(spec, getRequestExchange(spec.id()).getChannels());
+        continue;
+      }
       exchanges.put(
           spec.id(),
           spec.routing() instanceof Routing.Broadcast broadcast
               ? new BroadcastExchange(attempt, messenger, spec, broadcast.estimatedBytes())
               : new PartitionedExchange(attempt, messenger, spec));
-      getExchange(spec.id())
-          .getChannels()
-          .keySet()
-          .forEach(channelId -> attempt.setChannelMeter(channelId, spec.meter()));
+      addChannels(spec, getExchange(spec.id()).getChannels());
     }
-    exchanges.values().forEach(exchange -> channels.putAll(exchange.getChannels()));
+  }
+
+  public RequestExchange getRequestExchange(int exchangeId) {
+    return requireNonNull(requestExchanges.get(exchangeId), "the fragment has no such lookup");
+  }
+
+  /** Removes an exchange that no worker opens, so that its end costs no messages. */
+  public void skipExchange(int exchangeId) {
+    exchanges.remove(exchangeId);
   }
 
   /**
@@ -69,6 +81,7 @@ public final class FragmentExchanges implements AutoCloseable {
         .await(
             () ->
                 exchanges.values().stream().allMatch(Exchange::isComplete)
+                    && requestExchanges.values().stream().allMatch(RequestExchange::isComplete)
                     && attempt.isLinkQueueEmpty());
   }
 
@@ -107,9 +120,14 @@ public final class FragmentExchanges implements AutoCloseable {
   }
 
   void onDisconnect(String nodeId, TrivetException error) {
-    if (!exchanges.isEmpty() && attempt.getWorkerIds().contains(nodeId)) {
+    if (!channels.isEmpty() && attempt.getWorkerIds().contains(nodeId)) {
       attempt.fail(error);
     }
+  }
+
+  private void addChannels(ExchangeSpec spec, Map<Integer, Channel> added) {
+    added.keySet().forEach(channelId -> attempt.setChannelMeter(channelId, spec.meter()));
+    channels.putAll(added);
   }
 
   private Channel getChannel(int channelId) {

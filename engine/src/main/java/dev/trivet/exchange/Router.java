@@ -3,6 +3,7 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
@@ -54,6 +55,13 @@ final class Router {
   /** Fills {@code targets}. A row with a hot key targets the sender's own task. */
   void routeRows(Batch batch, int[] targets) {
     int rowCount = batch.rowCount();
+    if (routing.owners() == Routing.Owners.KEY_AS_TASK) {
+      long[] tasks = ((LongVector) batch.getColumn(keyIndexes[0])).values();
+      for (int row = 0; row < rowCount; row++) {
+        targets[row] = (int) tasks[row];
+      }
+      return;
+    }
     long[] hashes = hasher.hash(batch);
     lookUpTasks(hashes, bucketTasks, targets, rowCount);
     hotRowCount = 0;
@@ -105,6 +113,7 @@ final class Router {
     return switch (routing.owners()) {
       case SCAN_TASKS -> layout.scanTasks();
       case HASH_TASKS -> layout.hashTasks();
+      case KEY_AS_TASK -> new int[0];
       case FIRST_TASKS -> {
         int taskCount = Math.min(routing.taskCount(), layout.getTaskCount());
         int[] tasks = new int[layout.hashTasks().length];

@@ -24,6 +24,11 @@ public enum JoinType {
     return this == LEFT || this == FULL || this == ANTI || this == MARK || this == SINGLE;
   }
 
+  /** Returns whether a left row's output depends only on whether it has a match. */
+  public boolean testsExistence() {
+    return this == SEMI || this == ANTI || this == MARK;
+  }
+
   /** Returns whether a right row without a match is emitted. */
   public boolean keepsUnmatchedRight() {
     return this == RIGHT || this == FULL || this == RIGHT_ANTI;

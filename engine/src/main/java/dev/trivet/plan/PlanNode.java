@@ -105,6 +105,11 @@ public sealed interface PlanNode {
       return List.of(left, right);
     }
 
+    /** Returns whether the left rows stay on their task, and ask the right rows' owners. */
+    public boolean isRemote() {
+      return left instanceof Exchange exchange && exchange.routing() instanceof Routing.Lookup;
+    }
+
     /** Returns whether each worker builds one table from all right rows, shared by its tasks. */
     public boolean isReplicated() {
       return right instanceof Exchange exchange && exchange.routing() instanceof Routing.Broadcast;

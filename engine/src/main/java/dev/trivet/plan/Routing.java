@@ -47,6 +47,15 @@ public sealed interface Routing {
       boolean replicateHotKeys)
       implements Routing {}
 
+  /**
+   * Only each row's keys go to the task that {@code hash} chooses, and the matching build columns
+   * come back. Valid only as the left input of a join that tracks no right matches.
+   *
+   * @param maxPoolBytes the most of a worker's pool that the rows may take while they wait
+   * @param keepsPartitioning whether the join must emit each row on the task that it came from
+   */
+  record Lookup(Hash hash, long maxPoolBytes, boolean keepsPartitioning) implements Routing {}
+
   /** The map from bucket to task. */
   enum Owners {
     /** {@link TaskLayout#scanTasks}: rows meet a table that is distributed by the same keys. */
@@ -54,6 +63,8 @@ public sealed interface Routing {
     /** {@link TaskLayout#hashTasks}. */
     HASH_TASKS,
     /** The bucket modulo {@link Hash#taskCount}, which keeps a small exchange on few tasks. */
-    FIRST_TASKS
+    FIRST_TASKS,
+    /** No bucket: the only key is the index of the task. */
+    KEY_AS_TASK
   }
 }

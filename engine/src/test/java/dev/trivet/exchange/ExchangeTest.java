@@ -73,6 +73,8 @@ class ExchangeTest {
         assertThat(task)
             .isEqualTo(
                 switch (owners) {
+                  case KEY_AS_TASK ->
+                      throw new IllegalArgumentException("KEY_AS_TASK has no buckets");
                   case SCAN_TASKS -> cluster.getLayout().scanTasks()[bucket];
                   case HASH_TASKS -> cluster.getLayout().hashTasks()[bucket];
                   case FIRST_TASKS -> bucket % 3;

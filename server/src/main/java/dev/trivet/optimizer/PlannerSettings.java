@@ -124,6 +124,8 @@ public record PlannerSettings(
     REPLICATION,
     /** Joining an input where it is, because it is already partitioned by the key. */
     PARTITION_REUSE,
+    /** Sending only the keys of the probe rows to the owners of a partitioned build side. */
+    REMOTE_LOOKUPS,
     /** Building a hash table on the output of another join. */
     BUSHY_JOINS,
     /** Ending a fragment between two joins, to free the memory of its hash tables. */
@@ -187,6 +189,7 @@ public record PlannerSettings(
                 Optimization.PARTITION_SPLITTING,
                 Optimization.CTE_INLINING,
                 Optimization.REPLICATION,
+                Optimization.REMOTE_LOOKUPS,
                 Optimization.EAGER_AGGREGATION,
                 Optimization.LATE_LOOKUPS)
             : forcedOptimizations,

@@ -93,6 +93,7 @@ class FullSizePlanTest {
 
   private static double getMaxRowCount(Routing routing) {
     return switch (routing) {
+      case Routing.Lookup lookup -> getMaxRowCount(lookup.hash());
       case Routing.Gather _ -> ROWS_PER_WORKER_SECOND;
       case Routing.Broadcast broadcast -> (double) broadcast.maxRowCount();
       case Routing.Hash hash ->

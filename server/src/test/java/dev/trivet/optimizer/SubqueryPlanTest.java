@@ -154,8 +154,10 @@ class SubqueryPlanTest {
   @Test
   void findsTheHotKeysOfAWindowsOutput() {
     OptimizedPlan plan =
-        SILTMARK.plan(
-            "SELECT n FROM (SELECT coalesce(lot_id, 0) AS lot_id, count(*) OVER (PARTITION BY basket_id) AS n FROM sales) t LEFT JOIN lots USING (lot_id)");
+        SILTMARK
+            .withSetting("disabled_optimizations", "remote_lookups")
+            .plan(
+                "SELECT n FROM (SELECT coalesce(lot_id, 0) AS lot_id, count(*) OVER (PARTITION BY basket_id) AS n FROM sales) t LEFT JOIN lots USING (lot_id)");
     assertThat(findNodes(plan, Exchange.class))
         .anyMatch(
             exchange ->

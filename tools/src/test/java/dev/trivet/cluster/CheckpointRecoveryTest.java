@@ -39,6 +39,8 @@ class CheckpointRecoveryTest {
   private static final String COORDINATOR = "coordinator-0";
   private static final int VICTIM_TASK = 1;
   private static final String REPARTITION = "SET trivet.join_distribution = repartition";
+  private static final String REMOTE_LOOKUPS =
+      "SET trivet.forced_optimizations = 'checkpoints, remote_lookups'";
 
   /** The hashes make each task's result too large to be sent with its reply. */
   private static final String GROUPS =
@@ -96,6 +98,8 @@ class CheckpointRecoveryTest {
   void queryResumesFromItsCommittedRanges(String sql) throws SQLException {
     assertThat(assertExactRows("", sql, new Failure(0, Set.of(0, 2)))).isBetween(0.3, 0.6);
     assertThat(assertExactRows(REPARTITION, sql, new Failure(2, Set.of(0, 1, 2, 3)))).isEqualTo(1);
+    assertThat(assertExactRows(REMOTE_LOOKUPS, sql, new Failure(0, Set.of(0, 2))))
+        .isBetween(0.3, 0.6);
   }
 
   @Test

@@ -40,6 +40,8 @@ final class SqlFileTest {
               2048,
               "replanning, cte_inlining, eager_aggregation, semi_join_reduction, late_lookups, partition_splitting"),
           new PlanShape("balanced", "repartition", "off", 1, 1, "checkpoints"),
+          new PlanShape("balanced", "auto", "on", 0, 1, "remote_lookups"),
+          new PlanShape("right_deep", "auto", "off", 1, 3, "remote_lookups, checkpoints"),
           new PlanShape("left_deep", "auto", "off", 1, 2),
           new PlanShape("left_deep", "repartition", "on", 0, 5, "checkpoints"),
           new PlanShape("right_deep", "auto", "on", 1, 1),

@@ -60,6 +60,11 @@ public final class BuildSide {
     return getTable().spec;
   }
 
+  /** Returns true only if no two resident rows have equal keys. */
+  public boolean hasUniqueKeys() {
+    return getTable().summary.hasUniqueCodes();
+  }
+
   public boolean hasSpilled() {
     return residentCount < HybridBuild.PARTITION_COUNT;
   }

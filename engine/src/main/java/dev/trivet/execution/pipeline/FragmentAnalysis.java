@@ -7,6 +7,8 @@ import dev.trivet.exchange.ExchangeSpec;
 import dev.trivet.execution.join.FilterKeySender;
 import dev.trivet.execution.join.JoinSpec;
 import dev.trivet.execution.pipeline.Scope.Level;
+import dev.trivet.execution.remote.LookupSpec;
+import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
@@ -45,6 +47,7 @@ public final class FragmentAnalysis {
   private final Domains domains = new Domains();
   private final List<ExchangeSpec> exchanges = new ArrayList<>();
   private final Map<Integer, JoinSpec> joins = new HashMap<>();
+  private final Map<Integer, LookupSpec> lookupsByExchangeId = new HashMap<>();
   private final Map<Integer, Level> filterLevels = new HashMap<>();
 
   public FragmentAnalysis(Fragment fragment, @Nullable ProbeRanges ranges) {
@@ -108,6 +111,10 @@ public final class FragmentAnalysis {
     return requireNonNull(joins.get(join.id()));
   }
 
+  LookupSpec getLookupSpec(Exchange exchange) {
+    return requireNonNull(lookupsByExchangeId.get(exchange.id()), "a lookup has no join");
+  }
+
   Level getFilterLevel(int filterId) {
     return requireNonNull(filterLevels.get(filterId), "a runtime filter has no source");
   }
@@ -153,16 +160,18 @@ public final class FragmentAnalysis {
             exchange.routing() instanceof Routing.Hash hash ? hash.keys() : List.of();
         int[] keyIndexes = Column.findIndexes(keys, exchange.outputs());
         int sharerCount = level == Level.RANGE ? countRangeExchanges() : 1;
+        WorkMeter meter = profiler.getOperator(exchange).meter;
         for (int index = 0; index < rangeCount; index++) {
           int id = getExchangeId(exchange, index);
+          if (exchange.routing() instanceof Routing.Lookup) {
+            exchanges.addAll(
+                RemoteJoinPipeline.listExchanges(
+                    id, getLookupSpec(exchange), domains, sharerCount, meter));
+            continue;
+          }
           exchanges.add(
               new ExchangeSpec(
-                  id,
-                  getFields(exchange),
-                  exchange.routing(),
-                  keyIndexes,
-                  sharerCount,
-                  profiler.getOperator(exchange).meter));
+                  id, getFields(exchange), exchange.routing(), keyIndexes, sharerCount, meter));
         }
         childLevel = level == Level.RANGE ? level : Level.TASK;
       }
@@ -182,7 +191,13 @@ public final class FragmentAnalysis {
 
   private void addJoin(Join join, Level level) {
     List<Field> buildFields = getFields(join.right());
-    if (joins.put(join.id(), new JoinSpec(join, getFields(join.left()), buildFields)) != null) {
+    Join probed = join;
+    if (join.isRemote()) {
+      LookupSpec lookup = new LookupSpec(join, domains);
+      lookupsByExchangeId.put(((Exchange) join.left()).id(), lookup);
+      probed = lookup.getOwnerJoin();
+    }
+    if (joins.put(join.id(), new JoinSpec(probed, getFields(probed.left()), buildFields)) != null) {
       throw new IllegalArgumentException("two joins have the identifier " + join.id());
     }
     for (RuntimeFilter filter : join.runtimeFilters()) {

@@ -230,12 +230,17 @@ public final class FragmentExecutor {
 
   private Pipeline prepareExchange(Exchange exchange, Scope scope) {
     Pipeline input = prepare(exchange.input(), scope);
-    int id = FragmentAnalysis.getExchangeId(exchange, scope.rangeIndex);
+    return exchangeRows(
+        exchange, FragmentAnalysis.getExchangeId(exchange, scope.rangeIndex), scope, input);
+  }
+
+  /** Sends the rows of {@code input} through exchange {@code id}, which belongs to {@code node}. */
+  Pipeline exchangeRows(PlanNode node, int id, Scope scope, Pipeline input) {
     return sinks -> {
-      fork(getProfiler(exchange).sinkMeter, () -> input.run(inputs.openSenders(id, scope.task)));
+      fork(getProfiler(node).sinkMeter, () -> input.run(inputs.openSenders(id, scope.task)));
       drainReaders(
           inputs.openReceivers(id, scope.task),
-          scope.getRanges().orderStage(exchange, scope.rangeIndex, sinks));
+          scope.getRanges().orderStage(node, scope.rangeIndex, sinks));
     };
   }
 

@@ -2,6 +2,7 @@ package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.exchange.FragmentExchanges;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.storage.ScanFilter;
@@ -19,6 +20,11 @@ public interface FragmentInputs {
   List<BatchReader> openOutput(ReadOutput node, int task);
 
   Checkpoints getCheckpoints();
+
+  /** Returns the exchanges of a fragment that runs on workers. */
+  default FragmentExchanges getExchanges() {
+    throw new IllegalStateException("a local plan has no exchanges");
+  }
 
   List<BatchSink> openSenders(int exchangeId, int task);
 

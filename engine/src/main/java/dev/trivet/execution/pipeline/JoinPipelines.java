@@ -36,6 +36,9 @@ final class JoinPipelines {
     }
     RangeSequence ranges = scope.getRanges();
     ranges.addBuild(build);
+    if (join.isRemote()) {
+      return new RemoteJoinPipeline(executor, join, scope, build);
+    }
     Pipeline left = executor.prepare(join.left(), scope);
     return sinks ->
         left.run(
@@ -58,7 +61,7 @@ final class JoinPipelines {
         sinks, sink -> new DeferredSink(() -> Futures.await(group).openProber(sink)));
   }
 
-  private List<BatchSink> openProbers(
+  List<BatchSink> openProbers(
       Join join, BuildSide side, RangeSequence ranges, List<BatchSink> sinks) {
     if (!ranges.sharesProbe(side)) {
       return LaneSinks.wrapEach(sinks, createGroup(side)::openProber);

@@ -14,6 +14,7 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.Plans;
+import dev.trivet.plan.Routing;
 import dev.trivet.plan.TaskLayout;
 import java.util.Comparator;
 import java.util.List;
@@ -112,9 +113,10 @@ final class CheckpointPlanner {
     // The rows go to the mirror and to the next operator.
     Work rangeWork = model.getRepartitionWork(rows, tasks, tasks).multiply(2);
     for (PlanNode node : Plans.listProbePath(site)) {
-      if (node instanceof Exchange) {
-        // Each stream ends with a block that is half empty, on average.
-        rangeWork = rangeWork.add(model.getMessageWork(tasks, tasks).multiply(0.5));
+      if (node instanceof Exchange exchange) {
+        // Each stream ends with a block that is half empty, on average, and a lookup with a round.
+        double messageCount = exchange.routing() instanceof Routing.Lookup ? 2 : 0.5;
+        rangeWork = rangeWork.add(model.getMessageWork(tasks, tasks).multiply(messageCount));
       }
     }
     return (int)

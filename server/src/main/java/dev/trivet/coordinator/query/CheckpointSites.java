@@ -65,6 +65,7 @@ final class CheckpointSites {
       case Aggregate aggregate -> aggregate.partial();
       case Exchange exchange ->
           exchange.routing() instanceof Routing.Gather
+              || exchange.routing() instanceof Routing.Lookup
               || (exchange.routing() instanceof Routing.Hash hash && !hash.replicateHotKeys());
       case Join join ->
           !join.type().tracksRightMatches()

@@ -87,6 +87,10 @@ public final class CostModel {
     return USABLE_MEMORY_FRACTION * Sizing.getMaxFilterKeyCount(smallestWorker.memoryBytes());
   }
 
+  Sizing getSmallestWorker() {
+    return smallestWorker;
+  }
+
   public TaskLayout getLayout() {
     return layout;
   }

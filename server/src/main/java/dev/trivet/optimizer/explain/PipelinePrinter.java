@@ -244,13 +244,16 @@ final class PipelinePrinter {
   }
 
   private static String describeRouting(Routing routing) {
+    if (routing instanceof Routing.Lookup lookup) {
+      return "Remote lookup" + describeKeys(lookup.hash().keys());
+    }
     if (!(routing instanceof Routing.Hash hash)) {
       return routing instanceof Routing.Gather ? "Gather" : "Broadcast";
     }
     String owners =
         switch (hash.owners()) {
           case SCAN_TASKS -> " to the table's buckets";
-          case HASH_TASKS -> "";
+          case HASH_TASKS, KEY_AS_TASK -> "";
           case FIRST_TASKS -> " to " + hash.taskCount() + " workers";
         };
     int hotKeyCount = hash.hotKeyHashes().size();

@@ -74,6 +74,12 @@ final class JoinMethods {
       offerRepartitioned(problem.keys(), model.getHashTasks());
       return;
     }
+    List<Candidate> lookups =
+        RemoteLookups.listCandidates(context, problem, exchanges, probes, builds);
+    lookups.forEach(results);
+    if (!lookups.isEmpty() && context.settings().forces(Optimization.REMOTE_LOOKUPS)) {
+      return;
+    }
     if (!hasKeys || context.settings().allows(Optimization.REPLICATION)) {
       offerReplicated();
     }

@@ -66,6 +66,14 @@ final class PlanRepricer {
       Work work = context.model().getBroadcastWork(input.size());
       return replaceCost(planned, input.size(), input.cost().addStage(work, 0));
     }
+    if (transfer.routing() instanceof Routing.Lookup) {
+      Cost before = transfer.input().cost();
+      double ratio = input.size().rowCount() / planned.size().rowCount();
+      Work work = planned.cost().getOpenWork().add(before.getOpenWork().multiply(-1));
+      double poolBytes = planned.cost().heldBytes() - before.heldBytes();
+      return replaceCost(
+          planned, input.size(), input.cost().addStage(work.multiply(ratio), poolBytes));
+    }
     return input.addExchange(transfer.routing(), planned.distribution(), context.model());
   }
 

@@ -43,6 +43,7 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
               "replanning, replication, semi_join_reduction, late_lookups, partition_splitting";
           case 1 -> "replanning, cte_inlining, eager_aggregation, semi_join_reduction";
           case 2 -> "checkpoints";
+          case 3 -> settings.hashCode() % 2 == 0 ? "remote_lookups" : "remote_lookups, checkpoints";
           default -> "";
         };
     return Stream.concat(

@@ -1,0 +1,188 @@
+package dev.trivet.execution.pipeline;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSplitter;
+import dev.trivet.exchange.ExchangeSpec;
+import dev.trivet.exchange.RequestExchange;
+import dev.trivet.execution.join.BuildSide;
+import dev.trivet.execution.remote.JoinedRowUnpacker;
+import dev.trivet.execution.remote.LookupSender;
+import dev.trivet.execution.remote.LookupServer;
+import dev.trivet.execution.remote.LookupSpec;
+import dev.trivet.execution.remote.OwnerRowPacker;
+import dev.trivet.io.Futures;
+import dev.trivet.io.WorkMeter;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Domains;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Filter;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.Routing;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The probe of a join with {@link Routing.Lookup}, for one task or range.
+ *
+ * <p>A reply has room for one build row, and is due at once. If any task's table has spilled or has
+ * duplicate keys, all tasks fall back to sending whole rows to the owners, and the joined rows
+ * back.
+ */
+final class RemoteJoinPipeline implements Pipeline {
+  /** Added to the lookup's exchange identifier for the two exchanges of the fallback. */
+  private static final int PROBE_ROWS_ID_OFFSET = 1 << 18;
+
+  private static final int JOINED_ROWS_ID_OFFSET = 1 << 19;
+
+  private final FragmentExecutor executor;
+  private final Join join;
+  private final Exchange exchange;
+  private final int exchangeId;
+  private final LookupSpec spec;
+  private final Scope scope;
+  private final CompletableFuture<BuildSide> build;
+  private final Pipeline input;
+
+  RemoteJoinPipeline(
+      FragmentExecutor executor, Join join, Scope scope, CompletableFuture<BuildSide> build) {
+    this.executor = executor;
+    this.join = join;
+    this.scope = scope;
+    this.build = build;
+    exchange = (Exchange) join.left();
+    exchangeId = FragmentAnalysis.getExchangeId(exchange, scope.rangeIndex);
+    spec = executor.analysis.getLookupSpec(exchange);
+    input = executor.prepare(exchange.input(), scope);
+  }
+
+  /** Returns the exchange of the requests, and the two of the fallback. */
+  static List<ExchangeSpec> listExchanges(
+      int id, LookupSpec spec, Domains domains, int sharerCount, WorkMeter meter) {
+    Routing.Hash hash = spec.getRouting().hash();
+    int[] keyIndexes = spec.getRoutingIndexes();
+    Join ownerJoin = spec.getOwnerJoin();
+    List<Column> tag = ownerJoin.outputs().subList(0, 1);
+    return List.of(
+        new ExchangeSpec(id, spec.getKeyFields(), spec.getRouting(), keyIndexes, 0, meter),
+        new ExchangeSpec(
+            id + PROBE_ROWS_ID_OFFSET,
+            domains.deriveFields(ownerJoin.left()),
+            hash,
+            keyIndexes,
+            sharerCount,
+            meter),
+        new ExchangeSpec(
+            id + JOINED_ROWS_ID_OFFSET,
+            domains.deriveFields(ownerJoin),
+            new Routing.Hash(
+                tag, Routing.Owners.KEY_AS_TASK, hash.taskCount(), false, List.of(), false),
+            new int[] {0},
+            sharerCount,
+            meter));
+  }
+
+  @Override
+  public void run(List<BatchSink> sinks) {
+    BuildSide side = Futures.await(build);
+    boolean canServe =
+        spec.supportsRequests(executor.getTaskCount())
+            && !side.hasSpilled()
+            && (join.type().testsExistence() || side.hasUniqueKeys());
+    RequestExchange requests = executor.inputs.getExchanges().getRequestExchange(exchangeId);
+    List<BatchSink> outputs = LaneSinks.wrapEach(sinks, this::applyResidual);
+    if (requests.voteOnStart(canServe)) {
+      executor.inputs.getExchanges().skipExchange(exchangeId + PROBE_ROWS_ID_OFFSET);
+      executor.inputs.getExchanges().skipExchange(exchangeId + JOINED_ROWS_ID_OFFSET);
+      startServers(side, requests);
+      sendKeys(requests, outputs);
+    } else {
+      sendRows(side, outputs);
+    }
+  }
+
+  private void startServers(BuildSide side, RequestExchange requests) {
+    List<LookupServer> servers =
+        Stream.generate(() -> new LookupServer(spec, executor.context))
+            .limit(executor.getLaneCount())
+            .toList();
+    List<BatchSink> probers = openProbers(side, List.copyOf(servers));
+    executor.fork(
+        () ->
+            executor.runLanes(
+                lane -> servers.get(lane).serveRequests(requests, scope.task, probers.get(lane))));
+  }
+
+  private void sendKeys(RequestExchange requests, List<BatchSink> outputs) {
+    long maxPoolBytes =
+        spec.getRouting().maxPoolBytes() / executor.getLocalTaskCount() / executor.getLaneCount();
+    var lane = new LookupSender.Lane(scope.task, executor.getTaskCount(), maxPoolBytes);
+    UnaryOperator<BatchSink> senderFactory =
+        sink -> LookupSender.create(spec, lane, requests, executor.context, sink);
+    profileExchange(sinks -> input.run(LaneSinks.wrapEach(sinks, senderFactory)))
+        .run(
+            LaneSinks.wrapEach(
+                outputs,
+                sink -> mapBatches(new JoinedRowUnpacker(spec)::unpackAnsweredRows, sink)));
+  }
+
+  private void sendRows(BuildSide side, List<BatchSink> outputs) {
+    UnaryOperator<BatchSink> packerFactory =
+        sink -> mapBatches(new OwnerRowPacker(spec, scope.task)::packRows, sink);
+    Pipeline probeRows =
+        profileExchange(
+            executor.exchangeRows(
+                exchange,
+                exchangeId + PROBE_ROWS_ID_OFFSET,
+                scope,
+                sinks -> input.run(LaneSinks.wrapEach(sinks, packerFactory))));
+    UnaryOperator<BatchSink> splitterFactory =
+        sink -> new BatchSplitter(executor.context.getBatchRowCount(), sink);
+    Pipeline joinedRows =
+        sinks -> probeRows.run(openProbers(side, LaneSinks.wrapEach(sinks, splitterFactory)));
+    int returnId = exchangeId + JOINED_ROWS_ID_OFFSET;
+    if (spec.getRouting().keepsPartitioning()) {
+      joinedRows = executor.exchangeRows(join, returnId, scope, joinedRows);
+    } else {
+      executor.inputs.getExchanges().skipExchange(returnId);
+    }
+    joinedRows.run(
+        LaneSinks.wrapEach(
+            outputs, sink -> mapBatches(new JoinedRowUnpacker(spec)::unpackOwnerRows, sink)));
+  }
+
+  private Pipeline profileExchange(Pipeline pipeline) {
+    return executor.getProfiler(exchange).profilePipeline(scope.getRangeCount(), () -> pipeline);
+  }
+
+  private List<BatchSink> openProbers(BuildSide side, List<BatchSink> sinks) {
+    return executor.joins.openProbers(join, side, scope.getRanges(), sinks);
+  }
+
+  /** Returns a sink of {@link LookupSpec#getJoinedColumns}, which emits the join's outputs. */
+  private BatchSink applyResidual(BatchSink sink) {
+    List<Column> columns = spec.getJoinedColumns();
+    int[] outputIndexes = Column.findIndexes(join.outputs(), columns);
+    BatchSink output = mapBatches(batch -> batch.selectColumns(outputIndexes), sink);
+    return join.residual().equals(Constant.TRUE)
+        ? output
+        : FilterOperator.create(
+            new Filter(new Values(columns, List.of()), join.residual()), output);
+  }
+
+  private static BatchSink mapBatches(UnaryOperator<Batch> mapper, BatchSink sink) {
+    return new ForwardingSink(sink) {
+      @Override
+      public void accept(Batch batch) {
+        Batch mapped = mapper.apply(batch);
+        if (mapped.rowCount() > 0) {
+          downstream.accept(mapped);
+        }
+      }
+    };
+  }
+}

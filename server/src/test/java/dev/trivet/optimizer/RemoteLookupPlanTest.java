@@ -1,0 +1,50 @@
+package dev.trivet.optimizer;
+
+import static dev.trivet.optimizer.TestPlanner.SILTMARK;
+import static dev.trivet.optimizer.TestPlanner.findNodes;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.Routing;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RemoteLookupPlanTest {
+  private static final String BASKET_MARGINS =
+      """
+      SELECT max(margin) FROM (SELECT sum(net_amount - quantity * unit_cost) AS margin
+      FROM sales JOIN lots USING (lot_id) GROUP BY basket_id) margins
+      """;
+
+  @Test
+  void groupsByTheProbesDistributionKeyWithoutARepartition() {
+    OptimizedPlan plan = SILTMARK.plan(BASKET_MARGINS);
+    assertThat(findNodes(plan, Join.class)).singleElement().matches(Join::isRemote);
+    assertThat(findNodes(plan, Exchange.class))
+        .noneMatch(exchange -> exchange.routing() instanceof Routing.Hash);
+  }
+
+  @Test
+  void settingDisablesRemoteLookups() {
+    TestPlanner planner = SILTMARK.withSetting("disabled_optimizations", "remote_lookups");
+    assertThat(findNodes(planner.plan(BASKET_MARGINS), Join.class)).noneMatch(Join::isRemote);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        // The build side is small.
+        "SELECT max(net_amount - list_price) FROM sales JOIN products USING (product_id)",
+        // The payload is wider than the probe row.
+        "SELECT max(quantity * unit_cost + supplier_id + (expiry_date - received_date)) FROM sales JOIN lots USING (lot_id)",
+        // The payload is a string.
+        "SELECT max(batch_code || scan_time || net_amount) FROM sales JOIN lots USING (lot_id)",
+        // The build keys have duplicates.
+        "SELECT max(a.scan_time - b.scan_time) FROM sales a JOIN sales b ON a.lot_id = b.basket_id"
+      })
+  void choosesAnotherDistributionWhereALookupLoses(String sql) {
+    assertThat(findNodes(SILTMARK.plan(sql), Join.class)).isNotEmpty().noneMatch(Join::isRemote);
+  }
+}
