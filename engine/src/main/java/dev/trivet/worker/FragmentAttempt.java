@@ -178,7 +178,10 @@ final class FragmentAttempt implements FragmentInputs {
   }
 
   @Override
-  public List<BatchSink> openSenders(int exchangeId, int task) {
+  public FragmentExchanges getExchanges() {return exchanges;}
+
+@Override
+public List<BatchSink> openSenders(int exchangeId, int task) {
     return exchanges.openSenders(exchangeId, task);
   }
 
