@@ -78,8 +78,9 @@ public final class RequestExchange {
     return requireNonNull(refusalCounts).length == 0;
   }
 
-  public Client openClient(int task) {
-    return new Client(task);
+  /** The worker's clients together lease at most {@code budgetFraction} of the exchange buffers. */
+  public Client openClient(int task, double budgetFraction) {
+    return new Client(task, budgetFraction / queues.size() / attempt.getLaneCount());
   }
 
   /** Returns the next request to {@code task}, or null once all workers' clients have finished. */
@@ -174,9 +175,11 @@ public final class RequestExchange {
         attempt.createLease(attempt.getBudgets().windows());
     private final BufferBudget.Lease blockLease =
         attempt.createLease(attempt.getBudgets().blocks());
+    private final double budgetFraction;
     private long allowedWindowBytes;
 
-    private Client(int task) {
+    private Client(int task, double budgetFraction) {
+      this.budgetFraction = budgetFraction;
       Routing.Hash hash = ((Routing.Lookup) spec.routing()).hash();
       router = new Router(spec, hash, attempt.getLayout(), task);
     }
@@ -188,8 +191,12 @@ public final class RequestExchange {
 
     /** Returns the part of {@code bytes} that the lane may hold in the exchange buffers. */
     public long requestLease(long bytes) {
-      allowedWindowBytes = windowLease.requestBytes(bytes);
-      return allowedWindowBytes + blockLease.requestBytes(bytes - allowedWindowBytes);
+      long maxWindowBytes =
+          (long) (budgetFraction * attempt.getBudgets().windows().getTotalBytes());
+      long maxBlockBytes = (long) (budgetFraction * attempt.getBudgets().blocks().getTotalBytes());
+      allowedWindowBytes = windowLease.requestBytes(Math.min(bytes, maxWindowBytes));
+      return allowedWindowBytes
+          + blockLease.requestBytes(Math.min(bytes - allowedWindowBytes, maxBlockBytes));
     }
 
     /** Releases all but {@code bytes} of the exchange buffers, and returns what the lane holds. */

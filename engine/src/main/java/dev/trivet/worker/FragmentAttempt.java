@@ -178,10 +178,12 @@ final class FragmentAttempt implements FragmentInputs {
   }
 
   @Override
-  public FragmentExchanges getExchanges() {return exchanges;}
+  public FragmentExchanges getExchanges() {
+    return exchanges;
+  }
 
-@Override
-public List<BatchSink> openSenders(int exchangeId, int task) {
+  @Override
+  public List<BatchSink> openSenders(int exchangeId, int task) {
     return exchanges.openSenders(exchangeId, task);
   }
 

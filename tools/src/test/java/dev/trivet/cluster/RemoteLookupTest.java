@@ -3,8 +3,8 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.node.QueryMessages.ReportRange;
-import dev.trivet.plan.OperatorMetric;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.plan.OperatorMetric;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;

@@ -16,10 +16,12 @@ import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.Routing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +40,8 @@ final class RemoteJoinPipeline implements Pipeline {
   private static final int PROBE_ROWS_ID_OFFSET = 1 << 18;
 
   private static final int JOINED_ROWS_ID_OFFSET = 1 << 19;
+
+  private static final double SHARED_BUDGET_FRACTION = 0.4;
 
   private final FragmentExecutor executor;
   private final Join join;
@@ -120,7 +124,9 @@ final class RemoteJoinPipeline implements Pipeline {
   private void sendKeys(RequestExchange requests, List<BatchSink> outputs) {
     long maxPoolBytes =
         spec.getRouting().maxPoolBytes() / executor.getLocalTaskCount() / executor.getLaneCount();
-    var lane = new LookupSender.Lane(scope.task, executor.getTaskCount(), maxPoolBytes);
+    double budgetFraction = feedsRepartition() ? SHARED_BUDGET_FRACTION : 1;
+    var lane =
+        new LookupSender.Lane(scope.task, executor.getTaskCount(), budgetFraction, maxPoolBytes);
     UnaryOperator<BatchSink> senderFactory =
         sink -> LookupSender.create(spec, lane, requests, executor.context, sink);
     profileExchange(sinks -> input.run(LaneSinks.wrapEach(sinks, senderFactory)))
@@ -128,6 +134,17 @@ final class RemoteJoinPipeline implements Pipeline {
             LaneSinks.wrapEach(
                 outputs,
                 sink -> mapBatches(new JoinedRowUnpacker(spec)::unpackAnsweredRows, sink)));
+  }
+
+  /** Such an exchange asks for its buffers only when a window is full and can no longer yield. */
+  private boolean feedsRepartition() {
+    return Plans.findNodes(executor.analysis.getRoot(), Exchange.class).stream()
+        .filter(consumer -> consumer.routing() instanceof Routing.Hash)
+        .flatMap(
+            consumer ->
+                Plans.listProbePath(consumer).stream()
+                    .takeWhile(node -> !(node instanceof Aggregate)))
+        .anyMatch(node -> node instanceof Join source && source.id() == join.id());
   }
 
   private void sendRows(BuildSide side, List<BatchSink> outputs) {

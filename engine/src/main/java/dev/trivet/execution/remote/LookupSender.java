@@ -21,8 +21,13 @@ public final class LookupSender implements BatchSink {
   /** Less than this is not reserved, like any operator's batch. */
   private static final long RESERVATION_STEP_BYTES = 64 << 10;
 
-  /** Where a sender runs. {@code maxPoolBytes} is the lane's part of the join's limit. */
-  public record Lane(int task, int taskCount, long maxPoolBytes) {}
+  /**
+   * Where a sender runs.
+   *
+   * @param budgetFraction the most of the exchange buffers for the join on this worker
+   * @param maxPoolBytes the most of the pool for the lane
+   */
+  public record Lane(int task, int taskCount, double budgetFraction, long maxPoolBytes) {}
 
   private final LookupSpec spec;
   private final Lane lane;
@@ -48,7 +53,7 @@ public final class LookupSender implements BatchSink {
     this.lane = lane;
     this.context = context;
     this.downstream = downstream;
-    client = exchange.openClient(lane.task);
+    client = exchange.openClient(lane.task, lane.budgetFraction);
     memory = context.createReservation();
     pendingPacker = new RowPacker(spec.pendingLayout);
     keyPacker = new RowPacker(spec.keyLayout);
@@ -142,18 +147,21 @@ public final class LookupSender implements BatchSink {
     return bytes - bytes % RESERVATION_STEP_BYTES;
   }
 
-  /** Resizes the memory to that of the windows. Shrinking always succeeds, and frees pool first. */
+  /** Resizes the memory to that of the windows. Shrinking always succeeds. */
   private boolean tryReserveWindows() {
     long bytes = getWindowBytes();
-    if (bytes < reservedBytes) {
-      memory.resize(bytes - client.trimLease(bytes));
-    } else if (bytes > reservedBytes) {
-      long leasedBytes = client.requestLease(bytes);
-      long poolBytes = bytes - leasedBytes;
-      if (poolBytes > lane.maxPoolBytes || !memory.tryResize(poolBytes)) {
-        return false;
-      }
+    if (bytes == reservedBytes) {
+      return true;
+    }
+    long leasedBytes = client.requestLease(bytes);
+    long poolBytes = bytes - leasedBytes;
+    if (poolBytes <= lane.maxPoolBytes && memory.tryResize(poolBytes)) {
       var _ = client.trimLease(leasedBytes);
+    } else if (bytes < reservedBytes) {
+      // The lease stays above its fair share until enough rows have left.
+      memory.resize(bytes - client.trimLease(bytes));
+    } else {
+      return false;
     }
     reservedBytes = bytes;
     return true;
