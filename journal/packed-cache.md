@@ -55,6 +55,14 @@ One run each.
 Wrong guess: that only the values would miss the CPU cache. The chain of objects from a chunk to a page's array took a
 sixth of the second row. A reader now loads the chains of eight pages together.
 
+Eight one-lane workers with `siltmark-240`'s data and memory each ran both versions at the same time. After four runs of
+each query, three more passes gave these CPU-seconds. The later build also had other changes to the planner.
+
+| Version | Scan operators | Processes |
+|---|---|---|
+| Before | 3.35, 3.34, 3.18 | 19.3, 19.4, 18.2 |
+| Packed pages | 2.63, 2.55, 2.28 | 17.8, 17.6, 16.9 |
+
 ## What failed
 
 - Expanding short runs with eight unconditional stores took 0.90 ns a row, against 0.46 for the prefix sum.

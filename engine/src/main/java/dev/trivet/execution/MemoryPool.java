@@ -8,6 +8,7 @@ import dev.trivet.io.WorkMeter;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +52,7 @@ public final class MemoryPool {
   private final long spillableLimitBytes;
   private final long limitBytes;
   private final QueryReclaimer queryReclaimer;
-  private volatile @Nullable LongConsumer reclaimer;
+  private volatile @Nullable LongPredicate reclaimer;
 
   // Guarded by root.
   private long usedBytes;
@@ -91,9 +92,10 @@ public final class MemoryPool {
 
   /**
    * Registers a cache, which is asked to release at least a given number of bytes before any
-   * reservation is refused. It is called without locks held, possibly from its own resize.
+   * reservation is refused, and returns whether it released any. It is called without locks held,
+   * possibly from its own resize.
    */
-  public void setReclaimer(LongConsumer newReclaimer) {
+  public void setReclaimer(LongPredicate newReclaimer) {
     reclaimer = newReclaimer;
   }
 
@@ -280,9 +282,10 @@ public final class MemoryPool {
 
     private long applyAfterCacheEviction(long newBytes, long grantBytes, long rootBytes) {
       long missingBytes = apply(newBytes, grantBytes, rootBytes);
-      LongConsumer cache = root.reclaimer;
-      if (missingBytes > 0 && cache != null) {
-        cache.accept(missingBytes);
+      LongPredicate cache = root.reclaimer;
+      // Another lane or a scan may take the released bytes first.
+      for (boolean hasReleased = true; missingBytes > 0 && cache != null && hasReleased; ) {
+        hasReleased = cache.test(missingBytes);
         missingBytes = apply(newBytes, grantBytes, rootBytes);
       }
       return missingBytes;

@@ -1,9 +1,11 @@
 package dev.trivet.node;
 
+import dev.trivet.io.CacheRatios;
 import dev.trivet.io.CpuMeter;
 import dev.trivet.io.NodeRates;
 import dev.trivet.io.RateCalibrator;
 import dev.trivet.node.NodeMessages.ProbeRates;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's rates: calibrated, then tracked from real work, and probed on request. */
@@ -12,12 +14,14 @@ public final class RateService {
   private final @Nullable NodeRates fixedRates;
   private final RateCalibrator calibrator;
   private final CpuMeter cpuMeter;
+  private final Supplier<CacheRatios> cacheRatios;
   private volatile @Nullable RateTracker tracker;
 
   /**
    * Creates the service. Unless {@code fixedRates} is null, it reports them and measures nothing.
    */
-  public RateService(Node node, @Nullable NodeRates fixedRates) {
+  public RateService(Node node, @Nullable NodeRates fixedRates, Supplier<CacheRatios> cacheRatios) {
+    this.cacheRatios = cacheRatios;
     this.node = node;
     this.fixedRates = fixedRates;
     int laneCount = node.getConfig().laneCount();
@@ -35,7 +39,7 @@ public final class RateService {
     }
     NodeRates rates = current.updateRates();
     node.getTransport().getLink().setMeasuredRate(rates.linkBytesPerSecond());
-    return rates;
+    return rates.withBufferCache(cacheRatios.get());
   }
 
   synchronized void calibrate(String peerNodeId) {

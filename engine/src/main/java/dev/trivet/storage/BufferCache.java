@@ -2,12 +2,14 @@ package dev.trivet.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.io.CacheRatios;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -79,28 +81,41 @@ public final class BufferCache {
   private long usedBytes;
   private boolean isGrowing;
 
+  // Heartbeats read these without the lock, whose holder may be waiting for a garbage collection.
+  private final AtomicLong encodedBytes = new AtomicLong();
+  private volatile double hitRatio;
+  private volatile double packedRatio;
+
   /** Creates a cache whose reservation in the pool is set by {@code resizeReservation}. */
   public BufferCache(LongPredicate resizeReservation) {
     this.resizeReservation = resizeReservation;
   }
 
-  /** Releases at least {@code bytes} if it holds that many. This is the pool's reclaimer. */
-  public synchronized void evictBytes(long bytes) {
-    if (!isGrowing) { // The pool also asks when the cache's own reservation does not fit.
-      long targetBytes = usedBytes - bytes;
-      evictChunks(packedChunks, this::dropPackedPages, targetBytes, Integer.MAX_VALUE);
-      evictChunks(residentChunks, this::dropBlocks, targetBytes, Integer.MAX_VALUE);
+  /** Releases at least {@code bytes} if it holds that many, and returns whether it released any. */
+  public synchronized boolean evictBytes(long bytes) {
+    if (isGrowing) { // The pool also asks when the cache's own reservation does not fit.
+      return false;
     }
+    long oldBytes = usedBytes;
+    evictChunks(packedChunks, this::dropPackedPages, oldBytes - bytes, Integer.MAX_VALUE);
+    evictChunks(residentChunks, this::dropBlocks, oldBytes - bytes, Integer.MAX_VALUE);
+    return usedBytes < oldBytes;
+  }
+
+  public CacheRatios getRatios() {
+    return new CacheRatios(hitRatio, packedRatio, encodedBytes.get());
   }
 
   /** Counts a use of the chunk, and returns its blocks if they include all of {@code blocks}. */
-  synchronized @Nullable Hit findBlocks(ChunkKey key, int[] blocks) {
+  synchronized @Nullable Hit findBlocks(ChunkKey key, int[] blocks, int storedBytes) {
     Chunk chunk = chunks.computeIfAbsent(key, _ -> new Chunk(createdCount++));
     countUse(chunk);
     ChunkBlocks cached = chunk.blocks;
     if (cached == null || !cached.containsAll(blocks)) {
+      updateRatios(storedBytes, false, false);
       return null;
     }
+    updateRatios(storedBytes, true, chunk.packedBytes > 0);
     chunk.packedHitCount++;
     if (chunk.backoffHitCount > 0) {
       chunk.backoffHitCount--;
@@ -123,6 +138,7 @@ public final class BufferCache {
             + blocks.getUnionLength(cached, index);
     if (reserveBytes(bytes - chunk.bytes, Integer.MAX_VALUE, chunk.useCount - REPLACEMENT_MARGIN)) {
       chunk.blocks = blocks.copyUnion(cached, index);
+      encodedBytes.addAndGet(bytes - chunk.bytes);
       chunk.bytes = bytes;
       residentChunks.add(chunk);
     }
@@ -135,6 +151,14 @@ public final class BufferCache {
       dropBlocks(chunk);
     }
     var _ = resizeReservation.test(usedBytes); // Shrinking cannot fail.
+  }
+
+  /** The ratios are moving averages over about as many bytes as the cache holds. */
+  private void updateRatios(int storedBytes, boolean isHit, boolean isPacked) {
+    CacheRatios old = getRatios();
+    double weight = storedBytes / (storedBytes + old.residentBytes() + 1.0);
+    hitRatio = old.hitRatio() + weight * ((isHit ? 1 : 0) - old.hitRatio());
+    packedRatio = old.packedRatio() + weight * ((isPacked ? 1 : 0) - old.packedRatio());
   }
 
   private void startPacking(Chunk chunk, ChunkBlocks blocks) {
@@ -236,6 +260,7 @@ public final class BufferCache {
     dropPackedPages(chunk);
     residentChunks.remove(chunk);
     usedBytes -= chunk.bytes;
+    encodedBytes.addAndGet(-chunk.bytes);
     chunk.bytes = 0;
     chunk.blocks = null;
   }

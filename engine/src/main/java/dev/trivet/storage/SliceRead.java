@@ -32,7 +32,8 @@ final class SliceRead {
     this.slice = slice;
     this.cache = cache;
     length = slice.getLength();
-    BufferCache.Hit hit = cache == null ? null : cache.findBlocks(createKey(), slice.blocks());
+    BufferCache.Hit hit =
+        cache == null ? null : cache.findBlocks(createKey(), slice.blocks(), length);
     blocks = hit == null ? null : hit.blocks();
     packedChunk = hit == null ? null : hit.packedChunk();
     isPending = blocks == null;

@@ -40,12 +40,12 @@ public final class Worker implements AutoCloseable {
     this.node = node;
     NodeConfig config = node.getConfig();
     Transport transport = node.getTransport();
-    RateService rates = new RateService(node, fixedRates);
     CpuScheduler cpu = new CpuScheduler(config.laneCount());
     MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
     MemoryReservation cacheMemory = memoryPool.createReservation();
     BufferCache cache = new BufferCache(cacheMemory::tryResize);
     memoryPool.setReclaimer(cache::evictBytes);
+    RateService rates = new RateService(node, fixedRates, cache::getRatios);
     preemptor = new MemoryPreemptor(MEMORY_WAIT_TIMEOUT);
     storage =
         node.addService(

@@ -69,6 +69,7 @@ class MemoryPoolTest {
           if (refusalCount.incrementAndGet() == 3) {
             peak.resize(800);
           }
+          return false;
         });
     pool.createReservation().resize(200);
     assertThat(pool.getUsedBytes()).isEqualTo(1000);
@@ -85,10 +86,21 @@ class MemoryPoolTest {
   }
 
   @Test
+  void cacheIsEvictedAgainIfAnotherLaneTakesTheReleasedBytes() {
+    MemoryReservation cache = pool.createReservation();
+    MemoryReservation otherLane = pool.createReservation();
+    cache.resize(800);
+    pool.setReclaimer(
+        bytes -> cache.tryResize(cache.getBytes() - bytes) && otherLane.tryResize(100));
+    assertThat(pool.createReservation().tryResize(200)).isTrue();
+    assertThat(cache.getBytes()).isEqualTo(500);
+  }
+
+  @Test
   void cacheIsEvictedBeforeAnOperatorSpills() {
     MemoryReservation cache = pool.createReservation();
     cache.resize(700);
-    pool.setReclaimer(bytes -> cache.resize(cache.getBytes() - bytes));
+    pool.setReclaimer(bytes -> cache.tryResize(cache.getBytes() - bytes));
     assertThat(pool.createReservation().tryResize(500)).isTrue();
     assertThat(cache.getBytes()).isEqualTo(300);
   }

@@ -121,6 +121,20 @@ class BufferCacheTest {
     assertThat(pool.getUsedBytes()).isZero();
   }
 
+  @Test
+  void ratiosFollowRecentScans() {
+    assertThat(cache.getRatios().hitRatio()).isZero();
+    cache.removeLoad(2);
+    IntStream.range(0, 20).forEach(use -> scanChunk(use % 2));
+    assertThat(cache.getRatios().hitRatio()).isGreaterThan(0.99);
+    assertThat(cache.getRatios().packedRatio()).isZero();
+    IntStream.range(0, 20).forEach(_ -> packChunk(0));
+    assertThat(cache.getRatios().packedRatio()).isGreaterThan(0.99);
+    assertThat(cache.getRatios().residentBytes() / CHUNK_BYTES).isEqualTo(2);
+    IntStream.range(10, 30).forEach(this::scanChunk);
+    assertThat(cache.getRatios().hitRatio()).isLessThan(0.01);
+  }
+
   /** Hits a chunk as a scan does, and returns whether its packed page is then cached. */
   private boolean packChunk(int loadId) {
     PackedChunk chunk = findPackedChunk(loadId);
@@ -131,7 +145,7 @@ class BufferCacheTest {
   }
 
   private PackedChunk findPackedChunk(int loadId) {
-    return cache.findBlocks(createKey(loadId), BLOCKS).packedChunk();
+    return cache.findBlocks(createKey(loadId), BLOCKS, CHUNK_BYTES).packedChunk();
   }
 
   /** Returns a page of about 16,500 bytes. */
@@ -151,14 +165,14 @@ class BufferCacheTest {
     ChunkIndex index =
         ChunkIndex.create(
             ColumnReference.NONE, data, new int[] {10, CHUNK_BYTES}, PageBounds.UNKNOWN);
-    if (cache.findBlocks(createKey(loadId), BLOCKS) == null) {
+    if (cache.findBlocks(createKey(loadId), BLOCKS, CHUNK_BYTES) == null) {
       cache.addBlocks(createKey(loadId), index, new ChunkBlocks(data, new int[] {0, 10}));
     }
   }
 
   private List<Integer> listCachedLoads() {
     return IntStream.range(0, 5)
-        .filter(loadId -> cache.findBlocks(createKey(loadId), BLOCKS) != null)
+        .filter(loadId -> cache.findBlocks(createKey(loadId), BLOCKS, CHUNK_BYTES) != null)
         .boxed()
         .toList();
   }

@@ -1,5 +1,6 @@
 package dev.trivet.optimizer;
 
+import dev.trivet.io.CacheRatios;
 import java.util.List;
 
 /**
@@ -7,8 +8,10 @@ import java.util.List;
  *
  * @param cpuTimeFactor the CPU time of their cores for work whose nominal time is one second
  * @param seekBytes the bytes that a disk could read in the time of a seek, as a mean
+ * @param bufferCache the caches of all workers together, with ratios below 1
  */
-public record ClusterResources(List<Worker> workers, double cpuTimeFactor, double seekBytes) {
+public record ClusterResources(
+    List<Worker> workers, double cpuTimeFactor, double seekBytes, CacheRatios bufferCache) {
   /**
    * One usable worker. Every rate is measured and positive.
    *
@@ -36,13 +39,13 @@ public record ClusterResources(List<Worker> workers, double cpuTimeFactor, doubl
     workers = List.copyOf(workers);
   }
 
-  /** Describes workers whose disks have no seek time. */
+  /** Describes workers whose disks have no seek time, without a buffer cache. */
   public ClusterResources(List<Worker> workers, double cpuTimeFactor) {
-    this(workers, cpuTimeFactor, 0);
+    this(workers, cpuTimeFactor, 0, CacheRatios.NONE);
   }
 
   public ClusterResources withWorkers(List<Worker> newWorkers) {
-    return new ClusterResources(newWorkers, cpuTimeFactor, seekBytes);
+    return new ClusterResources(newWorkers, cpuTimeFactor, seekBytes, bufferCache);
   }
 
   /** Returns these workers with every disk rate and every link rate multiplied by a factor. */

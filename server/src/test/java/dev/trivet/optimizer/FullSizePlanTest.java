@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.exchange.RoutePrediction;
 import dev.trivet.execution.MemoryPool;
+import dev.trivet.io.CacheRatios;
 import dev.trivet.io.DiskRates;
 import dev.trivet.io.Sizing;
 import dev.trivet.node.ExecutionOptions;
@@ -154,7 +155,7 @@ class FullSizePlanTest {
     return new TestPlanner(
         SyntheticCatalog.createTables(keyed, workerCount * 125 / 30.0),
         small.placement(),
-        new ClusterResources(workers, 1, SEEK_BYTES),
+        new ClusterResources(workers, 1, SEEK_BYTES, CacheRatios.NONE),
         small.settings());
   }
 }

@@ -11,6 +11,7 @@ import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryProgress.Phase;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
+import dev.trivet.io.CacheRatios;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Disk;
 import dev.trivet.io.Transport;
@@ -136,7 +137,16 @@ public final class QueryRunner {
     return new ClusterResources(
         workers.stream().map(w -> describe(w, grantBytes)).toList(),
         cpuSpeed.getTimeFactor(),
-        workers.stream().mapToDouble(w -> w.rates().getSeekBytes()).average().orElse(0));
+        workers.stream().mapToDouble(w -> w.rates().getSeekBytes()).average().orElse(0),
+        request.options().usesBufferCache() ? combineCacheRatios(workers) : CacheRatios.NONE);
+  }
+
+  private static CacheRatios combineCacheRatios(List<WorkerStatus> workers) {
+    return workers.stream()
+        .map(worker -> worker.rates().bufferCache())
+        .reduce(CacheRatios::combineWorkers)
+        .orElse(CacheRatios.NONE)
+        .roundRatios();
   }
 
   static List<WorkerStatus> checkAnyWorker(List<WorkerStatus> workers) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.exchange.RoutePrediction;
 import dev.trivet.execution.join.TableBuilder;
+import dev.trivet.io.CacheRatios;
 import dev.trivet.io.DiskRates;
 import dev.trivet.io.Sizing;
 import dev.trivet.node.ExecutionOptions;
@@ -38,6 +39,7 @@ public final class CostModel {
 
   private final TaskLayout layout;
   private final double seekBytes;
+  private final CacheRatios bufferCache;
   private final Map<String, Worker> workers = new HashMap<>();
   private final Map<Integer, Tasks> firstTasks = new HashMap<>();
   private final double totalCpuCores;
@@ -53,6 +55,7 @@ public final class CostModel {
   public CostModel(ClusterResources resources, TaskLayout layout) {
     this.layout = layout;
     seekBytes = resources.seekBytes();
+    bufferCache = resources.bufferCache();
     resources.workers().forEach(worker -> workers.put(worker.nodeId(), worker));
     totalCpuCores = resources.workers().stream().mapToDouble(Worker::cpuCores).sum();
     cpuTimeFactor = resources.cpuTimeFactor();
@@ -132,8 +135,10 @@ public final class CostModel {
 
   /** Converts the busiest workers' {@code work} to that of an equal share at the median rates. */
   public Work getMedianWorkerDemand(Work work) {
+    // Shares that relied on the cache would move buckets away from the workers that cache them.
     double diskSeconds =
         work.diskSeconds()
+            / (1 - bufferCache.hitRatio())
             / scanTasks.diskSecondsPerByte()
             / findMedianRate(Worker::diskBytesPerSecond);
     double linkSeconds =
@@ -144,6 +149,10 @@ public final class CostModel {
         cpuTimeFactor * getNominalCpuSeconds(work) / findMedianRate(Worker::cpuCores);
     return new Work(diskSeconds, linkSeconds, linkSeconds, cpuSeconds + QUERY_LATENCY_SECONDS)
         .multiply(1.0 / workers.size());
+  }
+
+  public CacheRatios getBufferCache() {
+    return bufferCache;
   }
 
   /** Returns whether bytes take clearly longer on the hash tasks' disks than on the scan tasks'. */

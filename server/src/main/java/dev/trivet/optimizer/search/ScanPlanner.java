@@ -1,5 +1,6 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.io.CacheRatios;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.Tasks;
@@ -35,8 +36,10 @@ final class ScanPlanner {
         Math.min(1, Math.min(estimator.getPageFraction(), joinPageFraction) + PAGE_FRACTION_SLACK);
     double storedBytes = estimator.getStoredBytes() * pageFraction;
     double readRowCount = estimator.getTable().statistics().rowCount() * pageFraction;
+    CacheRatios cache = context.model().getBufferCache();
+    double decodedBytes = storedBytes * cache.estimateDecodedFraction(storedBytes);
     double cpuNanos =
-        CpuCosts.getScanNanos(readRowCount * scan.columns().size(), storedBytes)
+        CpuCosts.getScanNanos(readRowCount * scan.columns().size(), decodedBytes)
             + CpuCosts.getExpressionNanos(
                 readRowCount, Expressions.splitConjuncts(scan.filter()).size());
     double seekBytes =
@@ -47,13 +50,14 @@ final class ScanPlanner {
                 scan.columns().size(),
                 estimator.getStoredBytes(),
                 storedBytes);
+    double diskBytes = (storedBytes + seekBytes) * cache.estimateReadFraction(storedBytes);
     List<Column> keys = findDistributionKeys(scan);
     return new Candidate(
         new Step.Source(scan),
         context.estimator().estimateSize(scan),
         new Distribution(
             tasks, Distribution.createKeys(keys), false, !keys.isEmpty() && !tasks.isSingle()),
-        Cost.ofSource(tasks.getDiskWork(storedBytes + seekBytes).add(tasks.getCpuWork(cpuNanos))),
+        Cost.ofSource(tasks.getDiskWork(diskBytes).add(tasks.getCpuWork(cpuNanos))),
         Distribution.getIds(scan.outputs()));
   }
 

@@ -1,0 +1,39 @@
+package dev.trivet.optimizer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.trivet.io.CacheRatios;
+import dev.trivet.optimizer.cost.Work;
+import org.junit.jupiter.api.Test;
+
+class CachedScanPlanTest {
+  private static final TestPlanner PLANNER = TestPlanner.create(8, 2, 1.6e6, 9.6e6, 48_000_000);
+  private static final OptimizedPlan UNCACHED = planScan(CacheRatios.NONE);
+
+  @Test
+  void cachedScansCostLessAndStayOnTheirWorkers() {
+    OptimizedPlan cached = planScan(new CacheRatios(1, 1, 1L << 40));
+    Work work = cached.prediction().getTotalWork();
+    Work uncachedWork = UNCACHED.prediction().getTotalWork();
+    assertThat(work.diskSeconds()).isCloseTo(uncachedWork.diskSeconds() / 16, withinPercentage(1));
+    assertThat(work.cpuSeconds()).isLessThan(uncachedWork.cpuSeconds());
+    assertThat(cached.plan().layout().scanTasks()).isEqualTo(UNCACHED.plan().layout().scanTasks());
+  }
+
+  @Test
+  void hitsOnASmallTableOrOnOtherWorkersDoNotDiscountAScan() {
+    CacheRatios smallTable = new CacheRatios(1, 1, 100_000);
+    CacheRatios oneColdWorker = new CacheRatios(1, 1, 1L << 40).combineWorkers(CacheRatios.NONE);
+    for (CacheRatios ratios : new CacheRatios[] {smallTable, oneColdWorker}) {
+      assertThat(planScan(ratios).prediction().seconds())
+          .isCloseTo(UNCACHED.prediction().seconds(), withinPercentage(1));
+    }
+  }
+
+  private static OptimizedPlan planScan(CacheRatios ratios) {
+    var resources = new ClusterResources(PLANNER.resources().workers(), 1, 0, ratios.roundRatios());
+    return new TestPlanner(PLANNER.tables(), PLANNER.placement(), resources, PLANNER.settings())
+        .plan("SELECT sum(net_amount) FROM sales");
+  }
+}
