@@ -18,7 +18,18 @@ columns. They drop an uncertain row only if they would drop all rows that it sta
 **Oracle.** Whether PostgreSQL raises an error depends on its plan. So `FallibleJoinTest` replaces each failing cast by seven
 substitutes, and requires that an answer is PostgreSQL's for all of them.
 
-Of 3,000 statements (seeds 101 to 106), 4b242d6e raised an error in 224 that PostgreSQL answers.
+| Of 2,500 statements (500 each from seeds 101 to 105) | 4b242d6e | This design |
+|---|---|---|
+| Wrong rows | 0 | 0 |
+| The cast fails only in Trivet | 176 | 43 |
+| The cast fails only in PostgreSQL | 132 | 264 |
+| 54001 | 1 | 4 |
+
+The second column was measured before the last fix listed below. The test counts 54001 as a wrong result, so seeds 101, 103 and 104 fail it.
+
+**Open: bug 945.** 4b242d6e finished seed 106, but this design was stopped after 30 minutes on an overloaded machine. The last thread dump shows a worker
+that hashes a plan after an error. The statement was not identified. An untested guess is that the optimizer substitutes the definitions of
+nested error columns, so that expressions grow exponentially.
 
 **Options and failures.**
 
