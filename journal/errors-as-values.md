@@ -27,8 +27,8 @@ substitutes, and requires that an answer is PostgreSQL's for all of them.
 
 The second column was measured before the last fix listed below. The test counts 54001 as a wrong result, so seeds 101, 103 and 104 fail it.
 
-**Open: bug 945.** 4b242d6e finished seed 106, but this design was stopped after 30 minutes on an overloaded machine. The last thread dump shows a worker
-that hashes a plan after an error. The statement was not identified. An untested guess is that the optimizer substitutes the definitions of
+**Open: bug 945.** 4b242d6e finished seed 106, but this design was stopped after 30 minutes on an overloaded machine. The last thread dump shows the optimizer
+hashing a plan after an error in `JoinGraph.identifyInputs`, while that plan runs. The statement was not identified. An untested guess is that the optimizer substitutes the definitions of
 nested error columns, so that expressions grow exponentially.
 
 **Options and failures.**
