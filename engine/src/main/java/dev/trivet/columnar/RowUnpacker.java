@@ -66,12 +66,12 @@ public final class RowUnpacker {
     }
     int rowCount = packed.rowCount();
     long[] word = getWord(packed, flag);
-    long bit = 1L << flag.shift();
+    int shift = flag.shift();
     long usedBits = 0;
     for (int row = 0; row < rowCount; row++) {
       usedBits |= word[row];
     }
-    if ((usedBits & bit) == 0) {
+    if ((usedBits & (1L << shift)) == 0) {
       return null;
     }
     if (nulls[field].length < rowCount) {
@@ -79,7 +79,8 @@ public final class RowUnpacker {
     }
     boolean[] output = nulls[field];
     for (int row = 0; row < rowCount; row++) {
-      output[row] = (word[row] & bit) != 0;
+      // The JIT converts an int to a boolean without a branch, but not a long.
+      output[row] = ((int) (word[row] >>> shift) & 1) != 0;
     }
     return output;
   }

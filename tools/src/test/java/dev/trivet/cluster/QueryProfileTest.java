@@ -88,6 +88,22 @@ class QueryProfileTest {
   }
 
   @Test
+  void doesNotCountTheUnmatchedRowsThatAJoinLeavesToTheNext() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE steps AS SELECT i AS id, i + 10 AS next_id FROM generate_series(0, 89) i;
+        SET trivet.runtime_filters = off
+        """);
+    JsonNode plan =
+        analyzeQuery(
+            """
+            SELECT sum(f.id) FROM facts f JOIN steps a ON a.id = f.group_id
+            WHERE EXISTS (SELECT FROM steps b WHERE b.id = a.next_id AND b.next_id > f.group_id)
+            """);
+    assertThat(listValues(plan, "Join", "row_count")).containsExactly(96_000.0, 108_000.0);
+  }
+
+  @Test
   void chargesASpillToItsOperator() throws SQLException {
     client.execute("SET trivet.query_memory_bytes = 100000");
     JsonNode plan = analyzeQuery(SELF_JOIN);

@@ -15,10 +15,10 @@ public final class BuildSide {
   private final MemoryReservation memory;
   private final AtomicInteger tableUserCount = new AtomicInteger(1);
   private final AtomicInteger fileUserCount = new AtomicInteger(1);
-  private volatile @Nullable JoinTable table;
+  private volatile @Nullable BuildTable table;
 
   BuildSide(
-      JoinTable table,
+      BuildTable table,
       MemoryReservation memory,
       SpillPartitions spilled,
       int residentCount,
@@ -49,7 +49,7 @@ public final class BuildSide {
    * has spilled, was released, or does not fit.
    */
   public @Nullable BuildSide tryReuse(MemoryReservation newMemory) {
-    JoinTable current = table;
+    BuildTable current = table;
     return current == null || hasSpilled() || !newMemory.tryResize(memory.getBytes())
         ? null
         : new BuildSide(current, newMemory, spilled, residentCount, depth, rowCount);
@@ -57,20 +57,20 @@ public final class BuildSide {
 
   /** Returns the only instance that codes keys like this table, since the first rows order them. */
   public JoinSpec getSpec() {
-    return getTable().spec;
+    return getTable().getSpec();
   }
 
   /** Returns true only if no two resident rows have equal keys. */
   public boolean hasUniqueKeys() {
-    return getTable().summary.hasUniqueCodes();
+    return getTable().hasUniqueCodes();
   }
 
   public boolean hasSpilled() {
     return residentCount < HybridBuild.PARTITION_COUNT;
   }
 
-  JoinTable getTable() {
-    JoinTable current = table;
+  BuildTable getTable() {
+    BuildTable current = table;
     if (current == null) {
       throw new IllegalStateException("the join table was already released");
     }

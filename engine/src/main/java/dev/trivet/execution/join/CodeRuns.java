@@ -54,6 +54,14 @@ final class CodeRuns {
     }
   }
 
+  /** Outputs each row's element of {@code runWords}. */
+  void expandWords(long[] runWords, int count, long[] output) {
+    int[] runs = rowRuns;
+    for (int row = 0; row < count; row++) {
+      output[row] = runWords[runs[row]];
+    }
+  }
+
   private static int flagDifference(long first, long second) {
     long difference = first ^ second;
     return (int) ((difference | -difference) >>> (Long.SIZE - 1));

@@ -70,9 +70,12 @@ final class HybridBuild {
       applyAllEvictions();
     }
     spilled.finish();
-    JoinTable table = TableBuilder.build(spec, getResidentRows(), team);
-    memory.resize(
-        table.getRetainedBytes() + (long) table.summary.rowCount() * spec.getMatchFlagBytes());
+    BuildInput input = BuildInput.takeRows(spec, getResidentRows());
+    BuildTable table = ArrayTableBuilder.tryBuild(spec, input, team, memory);
+    if (table == null) {
+      table = TableBuilder.build(spec, input, team);
+    }
+    memory.resize(table.getRetainedBytes());
     return new BuildSide(table, memory, spilled, residentCount.get(), depth, rowCount.get());
   }
 

@@ -1,7 +1,6 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowPacker;
@@ -18,8 +17,7 @@ public final class JoinBuilder implements BatchSink {
   private final Runnable onFinish;
   private final KeyCoder coder;
   private final RowPacker packer;
-  private final BatchGatherer gatherer;
-  private int[] matchableRows = new int[0];
+  private final MatchableRows matchableRows;
 
   private JoinBuilder(JoinSpec spec, Consumer<Batch> packedRows, Runnable onFinish) {
     this.spec = spec;
@@ -27,7 +25,7 @@ public final class JoinBuilder implements BatchSink {
     this.onFinish = onFinish;
     coder = new KeyCoder(spec, spec.buildKeyIndexes);
     packer = new RowPacker(spec.buildLayout);
-    gatherer = new BatchGatherer(spec.buildLayout.getPackedTypes().size());
+    matchableRows = new MatchableRows(spec.buildLayout.getPackedTypes().size());
   }
 
   /**
@@ -52,20 +50,25 @@ public final class JoinBuilder implements BatchSink {
   public void accept(Batch batch) {
     long[] codes = coder.encode(batch);
     Batch packed = packer.pack(batch.selectColumns(spec.payloadIndexes));
-    if (matchableRows.length < batch.rowCount()) {
-      matchableRows = new int[batch.rowCount()];
-    }
     long[] firstWords = ((LongVector) packed.getColumn(0)).values();
-    int matchableCount = 0;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      firstWords[row] |= codes[row] < 0 ? spec.unmatchableCode : codes[row];
-      matchableRows[matchableCount] = row;
-      matchableCount += (int) (~codes[row] >>> (Long.SIZE - 1));
-    }
+    boolean hasUnmatchableRows =
+        addCodes(codes, batch.rowCount(), spec.unmatchableCode, firstWords);
     packedRows.accept(
-        spec.join.type().keepsUnmatchedRight()
-            ? packed
-            : gatherer.filter(packed, matchableRows, matchableCount));
+        hasUnmatchableRows && !spec.join.type().keepsUnmatchedRight()
+            ? matchableRows.selectRows(packed, codes)
+            : packed);
+  }
+
+  /** Returns whether any code is negative, and was therefore stored as {@code unmatchableCode}. */
+  private static boolean addCodes(
+      long[] codes, int count, long unmatchableCode, long[] firstWords) {
+    long signs = 0;
+    for (int row = 0; row < count; row++) {
+      long sign = codes[row] >> (Long.SIZE - 1);
+      firstWords[row] |= (codes[row] & ~sign) | (unmatchableCode & sign);
+      signs |= sign;
+    }
+    return signs != 0;
   }
 
   @Override

@@ -1,9 +1,13 @@
 package dev.trivet.execution.join;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import java.util.ArrayList;
@@ -25,8 +29,18 @@ public final class JoinSpec {
   final KeyFormat keyFormat;
   final List<StringKey> stringKeys = new ArrayList<>();
 
-  /** The other hashed keys, which an expression compares. */
-  final List<JoinKey> expressionKeys = new ArrayList<>();
+  /** The equalities of the other hashed keys, and the residual condition. */
+  final Expression condition;
+
+  final boolean hasCondition;
+  final ColumnSources conditionSources;
+  final ColumnSources outputSources;
+
+  /** Whether a {@link LookupProber} can join with a table of unique codes. */
+  final boolean allowsLookup;
+
+  /** Whether the output depends only on which codes the build side has. */
+  final boolean ignoresDuplicates;
 
   /** The code of a build row that can match nothing, and is kept only to be emitted unmatched. */
   final long unmatchableCode;
@@ -78,15 +92,44 @@ public final class JoinSpec {
       stringIndexes[i] =
           RowLayout.isPacked(buildFields.get(payloadIndexes[i])) ? -1 : stringCount++;
     }
+    List<Expression> conjuncts = new ArrayList<>();
     for (int keyIndex : keyFormat.hashedKeys) {
       JoinKey key = join.keys().get(keyIndex);
       int stringIndex = stringIndexes[payloadColumns.indexOf(key.right())];
       if (stringIndex >= 0 && KeyFormat.isPhysicalEquality(key)) {
         stringKeys.add(new StringKey(probeKeyIndexes[keyIndex], stringIndex));
       } else {
-        expressionKeys.add(key);
+        String function = key.nullSafe() ? "is_not_distinct_from" : "=";
+        conjuncts.add(new Call(function, List.of(key.left(), key.right()), DataType.BOOLEAN));
       }
     }
+    conjuncts.addAll(Expressions.splitConjuncts(join.residual()));
+    condition = Expressions.combineConjuncts(conjuncts);
+    hasCondition = !conjuncts.isEmpty();
+    conditionSources =
+        new ColumnSources(
+            List.copyOf(Expressions.findColumns(condition)), probeColumns, payloadColumns);
+    outputSources = new ColumnSources(join.outputs(), probeColumns, payloadColumns);
+    JoinType type = join.type();
+    allowsLookup =
+        buildLayout.getStringCount() == 0
+            && !type.tracksRightMatches()
+            && !(hasCondition && type.keepsUnmatchedLeft());
+    ignoresDuplicates = needsOneMatch() && !hasCondition && stringKeys.isEmpty();
+  }
+
+  /** Returns whether a probe row's first match decides its output. */
+  boolean needsOneMatch() {
+    JoinType type = join.type();
+    return type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
+  }
+
+  /**
+   * Returns the index of the bit with which a {@link WordFinder} marks a match. It is that of
+   * {@link #unmatchableCode}, which no row has if {@link #allowsLookup}.
+   */
+  int getMatchBit() {
+    return keyFormat.codeBits;
   }
 
   /** Returns the most memory that a build row takes without its strings. */
@@ -105,15 +148,20 @@ public final class JoinSpec {
   }
 
   private static RowFormat chooseFormat(Join join, List<Field> buildFields, List<Field> keyFields) {
+    boolean[] temporalFlags = TemporalKeys.flagKeys(join);
     RowFormat wide =
         createFormat(
-            join, buildFields, new KeyFormat(join.keys(), keyFields, KeyFormat.MAX_CODE_BITS));
+            join,
+            buildFields,
+            new KeyFormat(join.keys(), keyFields, temporalFlags, KeyFormat.MAX_CODE_BITS));
     if (wide.keys.hashedKeys.length == 0 || wide.layout.getStringCount() > 0) {
       return wide;
     }
     RowFormat narrow =
         createFormat(
-            join, buildFields, new KeyFormat(join.keys(), keyFields, KeyFormat.SHORT_CODE_BITS));
+            join,
+            buildFields,
+            new KeyFormat(join.keys(), keyFields, temporalFlags, KeyFormat.SHORT_CODE_BITS));
     return narrow.getWordCount() < wide.getWordCount() ? narrow : wide;
   }
 

@@ -4,8 +4,8 @@ package dev.trivet.execution.join;
  * An immutable hash table of packed rows, in the order of its {@link RankDirectory}. Any number of
  * threads may probe it, each with its own {@link RowFinder}.
  */
-final class JoinTable {
-  /** The most directory bytes per row of a large table. Hashed keys take half. */
+final class JoinTable implements BuildTable {
+  /** The most directory bytes per row of a large table. */
   static final int DIRECTORY_BYTES_PER_ROW = 4;
 
   static final int MAX_ROW_COUNT = 2_000_000_000;
@@ -20,7 +20,7 @@ final class JoinTable {
    */
   record Summary(int rowCount, boolean hasSharedRows, boolean hasUniqueCodes, int maxStringBytes) {}
 
-  final JoinSpec spec;
+  private final JoinSpec spec;
   final long codeMask;
   final RankDirectory directory;
   final StringPages strings;
@@ -41,9 +41,22 @@ final class JoinTable {
     codeMask = spec.codeMask;
   }
 
-  long getRetainedBytes() {
+  @Override
+  public JoinSpec getSpec() {
+    return spec;
+  }
+
+  @Override
+  public boolean hasUniqueCodes() {
+    return summary.hasUniqueCodes();
+  }
+
+  /** Includes the match flags that the probers of a right join share. */
+  @Override
+  public long getRetainedBytes() {
     return words.getRetainedBytes()
         + strings.getRetainedBytes()
-        + directory.entries.getRetainedBytes();
+        + directory.entries.getRetainedBytes()
+        + (long) summary.rowCount() * spec.getMatchFlagBytes();
   }
 }

@@ -5,7 +5,6 @@ import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryEncoder;
-import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
@@ -45,15 +44,17 @@ final class KeyCoder {
     }
   }
 
-  /** Returns each row's code, in an array that is valid until the next call. */
+  /**
+   * Returns each row's code, in an array that is valid until the next call, and may be overwritten.
+   */
   long[] encode(Batch batch) {
     int rowCount = batch.rowCount();
     if (codes.length < rowCount) {
       codes = new long[Math.max(rowCount, codes.length * 2)];
     }
-    if (format.hashBits == 0) {
+    if (keyIndexes.length == 0) {
       Arrays.fill(codes, 0, rowCount, 0);
-    } else {
+    } else if (format.hashBits > 0) {
       // The high bits chose the bucket, so they vary little within one task.
       copyLowBits(hasher.hash(batch), (1L << format.hashBits) - 1, codes, rowCount);
     }
@@ -78,34 +79,47 @@ final class KeyCoder {
       orderedExactKeys = format.orderExactKeys(batch, keyIndexes);
     }
     int rowCount = batch.rowCount();
-    int shift = format.hashBits;
+    long multiplier = 1L << format.hashBits;
+    boolean isFirst = format.hashBits == 0;
     for (int key : orderedExactKeys) {
       Vector column = batch.getColumn(keyIndexes[key]);
       DictionaryEncoder encoder = encoders[key];
-      if (encoder == null) {
-        Domain domain = format.fields.get(key).domain();
-        long range = domain.maximum() - domain.minimum();
-        addKey(codes, ((LongVector) column).values(), domain.minimum(), range, shift, rowCount);
+      long[] values =
+          encoder == null
+              ? ((LongVector) column).values()
+              : encoder.encode((ByteStringVector) column, rowCount);
+      long minimum = encoder == null ? format.fields.get(key).domain().minimum() : 0;
+      long range = format.getKeyRange(key);
+      if (isFirst) {
+        setKey(codes, values, minimum, range, rowCount);
       } else {
-        long[] indexes = encoder.encode((ByteStringVector) column, rowCount);
-        addKey(codes, indexes, 0, Integer.MAX_VALUE, shift, rowCount);
+        addKey(codes, values, minimum, range, multiplier, rowCount);
       }
-      shift += format.getKeyBits(key);
+      isFirst = false;
+      multiplier *= range + 1;
+    }
+  }
+
+  private static void setKey(long[] codes, long[] values, long minimum, long range, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long offset = values[row] - minimum;
+      // The sign bit is set unless 0 <= offset <= range.
+      codes[row] = offset | ((range - offset) & Long.MIN_VALUE);
     }
   }
 
   private static void addKey(
-      long[] codes, long[] values, long minimum, long range, int shift, int rowCount) {
+      long[] codes, long[] values, long minimum, long range, long multiplier, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       long offset = values[row] - minimum;
-      // The sign bit is set unless 0 <= offset <= range.
-      codes[row] |= (offset << shift) | ((offset | (range - offset)) & Long.MIN_VALUE);
+      long sign = (codes[row] | offset | (range - offset)) & Long.MIN_VALUE;
+      codes[row] = (codes[row] + offset * multiplier) | sign;
     }
   }
 
   private static void invalidate(long[] codes, boolean[] nulls, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      codes[row] |= (nulls[row] ? 1L : 0L) << (Long.SIZE - 1);
+      codes[row] |= (long) (nulls[row] ? 1 : 0) << (Long.SIZE - 1);
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.RowLayout;
@@ -19,8 +20,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How a join's keys become one code. If their domains fit, the code is the keys' own bits, and a
- * match needs no comparison. Otherwise only narrow keys keep their bits, above a hash of the rest.
+ * How a join's keys become one code. If their domains fit, they are the digits of a mixed-radix
+ * number, so dense keys have dense codes and a match needs no comparison. Otherwise only narrow
+ * keys keep their bits, above a hash of the rest.
  */
 final class KeyFormat {
   static final int MAX_CODE_BITS = 61;
@@ -46,10 +48,12 @@ final class KeyFormat {
   /** The domain of each exact string key. */
   final @Nullable Dictionary[] dictionaries;
 
+  private final boolean[] temporalFlags;
   private int @Nullable [] orderedExactKeys;
 
   /** {@code hashedCodeBits} is the code's width if any key is hashed. */
-  KeyFormat(List<JoinKey> keys, List<Field> fields, int hashedCodeBits) {
+  KeyFormat(List<JoinKey> keys, List<Field> fields, boolean[] temporalFlags, int hashedCodeBits) {
+    this.temporalFlags = temporalFlags;
     this.fields = fields;
     List<Integer> candidates = new ArrayList<>();
     int totalBits = 0;
@@ -82,15 +86,27 @@ final class KeyFormat {
     return !key.nullSafe() && key.left().type().isCanonical() && key.right().type().isCanonical();
   }
 
-  int getKeyBits(int key) {
+  /** Returns whether the probe's codes are likely to be roughly ascending. */
+  boolean hasTemporalKey() {
+    return Arrays.stream(exactKeys).anyMatch(key -> temporalFlags[key]);
+  }
+
+  /** Returns the distance between the least and the greatest value of an exact key. */
+  long getKeyRange(int key) {
+    Dictionary dictionary = dictionaries[key];
+    Domain domain = fields.get(key).domain();
+    return dictionary == null ? domain.maximum() - domain.minimum() : dictionary.size() - 1;
+  }
+
+  private int getKeyBits(int key) {
     Field field = fields.get(key);
     return RowLayout.getFieldBits(field) - (field.domain().nullable() ? 1 : 0);
   }
 
   /**
-   * Returns {@link #exactKeys} from the least significant to the most. The first call decides: the
-   * key that changes least often within {@code batch} comes last. Tables are usually stored in the
-   * order of time, so both inputs then move through the codes together.
+   * Returns {@link #exactKeys} from the least significant to the most. Those of {@link
+   * TemporalKeys} come last, so that the probe moves through the table once. The first call decides
+   * the rest: a key that changes less often within {@code batch} comes later.
    */
   synchronized int[] orderExactKeys(Batch batch, int[] columnIndexes) {
     if (orderedExactKeys == null) {
@@ -103,7 +119,9 @@ final class KeyFormat {
       orderedExactKeys =
           Arrays.stream(exactKeys)
               .boxed()
-              .sorted(Comparator.comparingInt(key -> -changeCounts[key]))
+              .sorted(
+                  Comparator.<Integer, Boolean>comparing(key -> temporalFlags[key])
+                      .thenComparingInt(key -> -changeCounts[key]))
               .mapToInt(Integer::intValue)
               .toArray();
     }

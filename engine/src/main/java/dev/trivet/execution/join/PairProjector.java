@@ -9,8 +9,6 @@ import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.columnar.VectorGatherer;
 import dev.trivet.plan.Column;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,30 +24,14 @@ final class PairProjector {
   }
 
   private final JoinTable table;
-  private final List<Column> columns;
-  private final int[] probeIndexes;
-  private final int[] payloadIndexes;
-
-  /** The indexes of the columns, in the order of the strings of a build row. */
-  private final int[] readOrder;
-
-  private final boolean readsPayload;
+  private final ColumnSources sources;
   private final VectorGatherer[] gatherers;
   private final PayloadReader payload;
 
-  PairProjector(JoinSpec spec, JoinTable table, List<Column> columns) {
+  PairProjector(JoinSpec spec, JoinTable table, ColumnSources sources) {
     this.table = table;
-    this.columns = columns;
-    probeIndexes = columns.stream().mapToInt(spec.probeColumns::indexOf).toArray();
-    payloadIndexes = columns.stream().mapToInt(spec.payloadColumns::indexOf).toArray();
-    readOrder =
-        IntStream.range(0, columns.size())
-            .boxed()
-            .sorted(Comparator.comparingInt(i -> payloadIndexes[i]))
-            .mapToInt(Integer::intValue)
-            .toArray();
-    readsPayload = Arrays.stream(payloadIndexes).anyMatch(index -> index >= 0);
-    gatherers = new VectorGatherer[columns.size()];
+    this.sources = sources;
+    gatherers = new VectorGatherer[sources.columns.size()];
     Arrays.setAll(gatherers, _ -> new VectorGatherer());
     payload = new PayloadReader(spec, table);
   }
@@ -98,8 +80,8 @@ final class PairProjector {
 
   /** Returns an upper bound of the string bytes that are copied for one pair. */
   private long findMaxCopiedBytes(Batch probe, boolean copiesProbeRows) {
-    long bytes = readsPayload ? table.summary.maxStringBytes() : 0;
-    for (int index : probeIndexes) {
+    long bytes = sources.readsPayload ? table.summary.maxStringBytes() : 0;
+    for (int index : sources.probeIndexes) {
       if (copiesProbeRows && index >= 0 && probe.getColumn(index) instanceof BytesVector flat) {
         bytes += flat.findMaxLength(probe.rowCount());
       }
@@ -109,16 +91,16 @@ final class PairProjector {
 
   private Batch projectPairs(
       Batch probe, int @Nullable [] probeRows, int[] buildRows, int count, boolean mayBeMissing) {
-    if (readsPayload) {
+    if (sources.readsPayload) {
       payload.load(buildRows, count, mayBeMissing);
     }
-    Vector[] output = new Vector[probeIndexes.length];
-    for (int i : readOrder) {
-      if (probeIndexes[i] >= 0) {
-        Vector source = probe.getColumn(probeIndexes[i]);
+    Vector[] output = new Vector[sources.probeIndexes.length];
+    for (int i : sources.readOrder) {
+      if (sources.probeIndexes[i] >= 0) {
+        Vector source = probe.getColumn(sources.probeIndexes[i]);
         output[i] = probeRows == null ? source : gatherers[i].gather(source, probeRows, count);
-      } else if (payloadIndexes[i] >= 0) {
-        output[i] = payload.readColumn(payloadIndexes[i]);
+      } else if (sources.payloadIndexes[i] >= 0) {
+        output[i] = payload.readColumn(sources.payloadIndexes[i]);
       } else {
         output[i] = createMarks(buildRows, count);
       }
@@ -128,12 +110,12 @@ final class PairProjector {
 
   private Batch projectBuildSlice(int[] buildRows, int count) {
     payload.load(buildRows, count, /* mayBeMissing= */ false);
-    Vector[] output = new Vector[probeIndexes.length];
-    for (int i : readOrder) {
+    Vector[] output = new Vector[sources.probeIndexes.length];
+    for (int i : sources.readOrder) {
       output[i] =
-          payloadIndexes[i] >= 0
-              ? payload.readColumn(payloadIndexes[i])
-              : createNulls(columns.get(i), count);
+          sources.payloadIndexes[i] >= 0
+              ? payload.readColumn(sources.payloadIndexes[i])
+              : createNulls(sources.columns.get(i), count);
     }
     return new Batch(count, output);
   }

@@ -10,7 +10,7 @@ import java.util.List;
  * the processor's cache, and shares no word with another.
  */
 final class PartitionBuilder {
-  private static final int MAX_COMPARED_ROW_COUNT = 32;
+  static final int MAX_COMPARED_ROW_COUNT = 32;
 
   private final long codeMask;
   private final SlotFunction function;
@@ -25,7 +25,6 @@ final class PartitionBuilder {
 
   private int firstEntry;
   private int entryCount;
-  private int endRow;
 
   PartitionBuilder(long codeMask, SlotFunction function, int maxEntryCount, int maxRowCount) {
     this.codeMask = codeMask;
@@ -37,30 +36,41 @@ final class PartitionBuilder {
   }
 
   /**
-   * Computes the entries of {@code partition}, whose rows start at index {@code firstRow}. Returns
-   * the number of rows that share their slot, without those that match nothing.
+   * The rows of a partition that share their slot, without those that match nothing.
+   *
+   * @param maxEntryRowCount the most such rows of one entry, through which a lookup searches
    */
-  int computeEntries(int partition, List<RowChunk> chunks, int firstRow) {
-    int totalEntryCount = RankDirectory.getEntryCount(function);
-    firstEntry = partition * entries.length;
-    entryCount = Math.min(entries.length, totalEntryCount - firstEntry);
+  record SharedRows(int rowCount, int maxEntryRowCount) {}
+
+  /** Stores the entries of {@code partition}, whose rows start at index {@code firstRow}. */
+  SharedRows storeEntries(int partition, List<RowChunk> chunks, int firstRow, WordPages directory) {
+    selectPartition(partition);
     Arrays.fill(entries, 0);
     Arrays.fill(cursors, 0);
     for (RowChunk chunk : chunks) {
       findSlots(chunk);
       markSlots(chunk.rowCount);
     }
-    int unmatchableCount = 0;
-    if (firstEntry + entryCount == totalEntryCount) {
+    if (firstEntry + entryCount == RankDirectory.getEntryCount(function)) {
       entries[entryCount - 1] = 0;
-      unmatchableCount = cursors[entryCount - 1];
+      cursors[entryCount - 1] = 0;
     }
-    return computeRanks(firstRow) - unmatchableCount;
+    SharedRows sharedRows = computeRanks(firstRow);
+    directory.storeRange(entries, entryCount, firstEntry);
+    return sharedRows;
   }
 
-  /** Stores the computed entries and their rows, and removes {@code chunks} meanwhile. */
-  void storePartition(List<RowChunk> chunks, WordPages directory, WordPages words) {
-    directory.storeRange(entries, entryCount, firstEntry);
+  /**
+   * Stores the rows of {@code partition}, which end before {@code endRow}, by the entries in {@code
+   * directory}. Removes {@code chunks} meanwhile.
+   */
+  void storeRows(
+      int partition, List<RowChunk> chunks, int endRow, WordPages directory, WordPages words) {
+    selectPartition(partition);
+    directory.loadRange(firstEntry, entryCount, entries);
+    for (int i = 0; i < entryCount; i++) {
+      cursors[i] = RankDirectory.getFirstSharedRow(entries[i]);
+    }
     Collections.reverse(chunks);
     while (!chunks.isEmpty()) {
       RowChunk chunk = chunks.removeLast();
@@ -98,6 +108,11 @@ final class PartitionBuilder {
     return false;
   }
 
+  private void selectPartition(int partition) {
+    firstEntry = partition * entries.length;
+    entryCount = Math.min(entries.length, RankDirectory.getEntryCount(function) - firstEntry);
+  }
+
   private void findSlots(RowChunk chunk) {
     TimeSlice.checkpoint();
     chunk.readCodes(codeMask, codes);
@@ -114,21 +129,20 @@ final class PartitionBuilder {
     }
   }
 
-  /** Returns the number of rows that are not alone in their slot. */
-  private int computeRanks(int firstRow) {
+  private SharedRows computeRanks(int firstRow) {
     int row = firstRow;
-    int singleCount = 0;
+    int sharedCount = 0;
+    int maxEntrySharedCount = 0;
     for (int i = 0; i < entryCount; i++) {
       int sharedBits = (int) (entries[i] >>> Integer.SIZE);
       int singleBits = (int) entries[i] & ~sharedBits;
-      int rowCount = cursors[i];
+      int entrySharedCount = cursors[i] - Integer.bitCount(singleBits);
       entries[i] = RankDirectory.createEntry(row, singleBits, sharedBits);
-      cursors[i] = row + Integer.bitCount(singleBits);
-      singleCount += Integer.bitCount(singleBits);
-      row += rowCount;
+      sharedCount += entrySharedCount;
+      maxEntrySharedCount = Math.max(maxEntrySharedCount, entrySharedCount);
+      row += cursors[i];
     }
-    endRow = row;
-    return row - firstRow - singleCount;
+    return new SharedRows(sharedCount, maxEntrySharedCount);
   }
 
   /** Replaces each slot with its row's index. */

@@ -25,6 +25,7 @@ public final class ProbeGroup {
   private final BuildSide build;
   private final OperatorContext context;
   private final LaneTeam team;
+  private final @Nullable ChainLink link;
   private final SpillPartitions spilled;
   private final Prober[] probers;
   private final AtomicInteger openedCount = new AtomicInteger();
@@ -32,10 +33,17 @@ public final class ProbeGroup {
   private boolean[] buildMatches;
 
   public ProbeGroup(JoinSpec spec, BuildSide build, OperatorContext context, int laneCount) {
-    this(spec, build, context, new LaneTeam(laneCount));
+    this(spec, build, context, new LaneTeam(laneCount), null);
   }
 
-  ProbeGroup(JoinSpec spec, BuildSide build, OperatorContext context, LaneTeam team) {
+  /** With a {@code link}, the output may include unmatched rows. */
+  public ProbeGroup(
+      JoinSpec spec,
+      BuildSide build,
+      OperatorContext context,
+      LaneTeam team,
+      @Nullable ChainLink link) {
+    this.link = link;
     this.spec = spec;
     this.build = build;
     this.context = context;
@@ -44,7 +52,10 @@ public final class ProbeGroup {
         new SpillPartitions(
             context, spec.probeLayout.getPackedTypes(), HybridBuild.PARTITION_COUNT, build.depth);
     probers = new Prober[team.getLaneCount()];
-    buildMatches = TableProber.createBuildMatches(spec, build.getTable());
+    buildMatches =
+        build.getTable() instanceof JoinTable table
+            ? TableProber.createBuildMatches(spec, table)
+            : new boolean[0];
   }
 
   /** Returns the calling lane's sink. Each lane must open one and finish it. */
@@ -68,7 +79,7 @@ public final class ProbeGroup {
     }
     // The spilled partitions need the resident table's memory.
     for (Prober prober : probers) {
-      prober.tableProber = null;
+      prober.releaseTable();
     }
     buildMatches = new boolean[0];
     build.releaseTable();
@@ -77,30 +88,55 @@ public final class ProbeGroup {
     build.releaseFiles();
   }
 
+  private final class ProbeSpiller {
+    private final KeyCoder coder = new KeyCoder(spec, spec.probeKeyIndexes);
+    private final MatchableRows matchableRows = new MatchableRows(spec.probeColumns.size());
+    private final RowPacker packer = new RowPacker(spec.probeLayout);
+    private final RowSpiller spiller = new RowSpiller(spilled, spec.probeColumns.size());
+
+    /** Returns the rows of the resident partitions. */
+    Batch spillRows(Batch batch) {
+      long[] codes = coder.encode(batch);
+      // The rows that a ChainLink left in the batch cannot be packed.
+      Batch rows =
+          spec.join.type().keepsUnmatchedLeft() ? batch : matchableRows.selectRows(batch, codes);
+      if (rows.rowCount() == 0) {
+        return rows;
+      }
+      if (rows.rowCount() < batch.rowCount()) {
+        codes = coder.encode(rows);
+      }
+      return spiller.spillRows(rows, packer.pack(rows), codes, build.residentCount);
+    }
+  }
+
   private final class Prober implements BatchSink {
     private final int lane;
     private final BatchSink downstream;
-    private final KeyCoder coder = new KeyCoder(spec, spec.probeKeyIndexes);
-    private final @Nullable RowPacker packer;
-    private final @Nullable RowSpiller spiller;
+    private final @Nullable ProbeSpiller spiller;
+    private @Nullable LookupProber lookupProber;
     private @Nullable TableProber tableProber;
 
     Prober(int lane, BatchSink downstream) {
       this.lane = lane;
       this.downstream = downstream;
-      tableProber = new TableProber(spec, build.getTable(), buildMatches, context, downstream);
-      packer = build.hasSpilled() ? new RowPacker(spec.probeLayout) : null;
-      spiller = build.hasSpilled() ? new RowSpiller(spilled, spec.probeColumns.size()) : null;
+      lookupProber = LookupProber.tryCreate(spec, build.getTable(), link, downstream);
+      if (lookupProber == null) {
+        JoinTable table = (JoinTable) build.getTable();
+        tableProber = new TableProber(spec, table, buildMatches, context, downstream);
+      }
+      spiller = build.hasSpilled() ? new ProbeSpiller() : null;
     }
 
     @Override
     public void accept(Batch batch) {
-      Batch resident =
-          spiller == null || packer == null
-              ? batch
-              : spiller.spillRows(
-                  batch, packer.pack(batch), coder.encode(batch), build.residentCount);
-      if (resident.rowCount() > 0) {
+      Batch resident = spiller == null ? batch : spiller.spillRows(batch);
+      if (resident.rowCount() == 0) {
+        return;
+      }
+      if (lookupProber != null) {
+        lookupProber.probe(resident);
+      } else {
         requireNonNull(tableProber).probe(resident);
       }
     }
@@ -116,12 +152,18 @@ public final class ProbeGroup {
       if (build.hasSpilled() || spec.join.type().tracksRightMatches()) {
         team.joinTeam(lane, ProbeGroup.this::emitRemainingRows);
       } else {
-        tableProber = null;
+        releaseTable();
         if (finishedCount.incrementAndGet() == probers.length) {
           build.release();
         }
       }
       downstream.finish();
+    }
+
+    /** Lets the collector free the table. */
+    void releaseTable() {
+      lookupProber = null;
+      tableProber = null;
     }
   }
 }

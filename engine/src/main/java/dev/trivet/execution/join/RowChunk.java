@@ -60,6 +60,13 @@ final class RowChunk {
     int stride = wordCount;
     int count = rowCount;
     int shift = Long.numberOfLeadingZeros(codeMask);
+    if (stride == 1) {
+      // The compiler vectorizes only a constant stride.
+      for (int row = 0; row < count; row++) {
+        codes[row] = (input[row] << shift) >> shift;
+      }
+      return;
+    }
     for (int row = 0; row < count; row++) {
       codes[row] = (input[row * stride] << shift) >> shift;
     }

@@ -63,6 +63,54 @@ final class RowFinder {
     }
   }
 
+  /** Outputs the result of {@link WordFinder#findWords}, for a table with unique codes. */
+  void findWords(long[] codes, int count, long[][] output) {
+    reserveRanges(count);
+    directory.findRanges(codes, count, starts, ends, sharedIndexes, scratch);
+    if (table.directory.gaplessRowCount > 0) {
+      clearEmptyStarts(starts, ends, count);
+    }
+    long[] firstWords = output[0];
+    long matchFlag = 1L << table.getSpec().getMatchBit();
+    gatherer.selectRows(starts, count);
+    for (int word = 0; word < output.length; word++) {
+      gatherer.gatherWords(word, output[word]);
+    }
+    flagMatches(firstWords, table.codeMask, codes, starts, count, matchFlag);
+    if (table.summary.hasSharedRows()) {
+      findSharedWords(codes, compactFlags(sharedIndexes, count), matchFlag, output);
+    }
+  }
+
+  private void findSharedWords(long[] codes, int count, long matchFlag, long[][] output) {
+    findSharedRanges(codes, count, /* findsFirstMatch= */ true);
+    clearEmptyStarts(sharedStarts, sharedEnds, count);
+    gatherer.selectRows(sharedStarts, count);
+    for (int word = 0; word < output.length; word++) {
+      gatherer.gatherWords(word, scratch);
+      long[] words = output[word];
+      long flag = word == 0 ? matchFlag : 0;
+      for (int i = 0; i < count; i++) {
+        words[sharedIndexes[i]] = scratch[i] | (flag & ~(sharedStarts[i] >> (Integer.SIZE - 1)));
+      }
+    }
+  }
+
+  /** Makes each empty range start at row -1. */
+  private static void clearEmptyStarts(int[] starts, int[] ends, int count) {
+    for (int i = 0; i < count; i++) {
+      starts[i] |= ~((starts[i] - ends[i]) >> (Integer.SIZE - 1));
+    }
+  }
+
+  private static void flagMatches(
+      long[] firstWords, long codeMask, long[] codes, int[] rows, int count, long matchFlag) {
+    for (int i = 0; i < count; i++) {
+      long difference = ((firstWords[i] & codeMask) ^ codes[i]) | (rows[i] >> (Integer.SIZE - 1));
+      firstWords[i] |= matchFlag & ~((difference | -difference) >> (Long.SIZE - 1));
+    }
+  }
+
   /** Sets each range to one of {@code rows}. That of row -1 is empty. */
   void setRanges(int[] rows, int count) {
     reserveRanges(count);
@@ -75,13 +123,10 @@ final class RowFinder {
 
   /** Outputs the index and the first row of each range that has one, and returns their number. */
   int collectFirstPairs(int rangeCount, int[] probeRows, int[] buildRows) {
-    int count = 0;
-    for (int row = 0; row < rangeCount; row++) {
-      int start = starts[row];
-      int end = ends[row];
-      probeRows[count] = row;
-      buildRows[count] = start;
-      count += (start - end) >>> (Integer.SIZE - 1);
+    int count = selectNonEmptyRanges(starts, ends, rangeCount, probeRows);
+    int[] firstRows = starts;
+    for (int i = 0; i < count; i++) {
+      buildRows[i] = firstRows[probeRows[i]];
     }
     return count;
   }
@@ -136,7 +181,9 @@ final class RowFinder {
     }
     directory.findSharedRanges(sharedIndexes, count, sharedStarts, sharedEnds, scratch);
     int pendingCount =
-        !findsFirstMatch || table.directory.hasEntryPerCode() ? 0 : collectNonEmptyRanges(count);
+        !findsFirstMatch || table.directory.hasEntryPerCode()
+            ? 0
+            : selectNonEmptyRanges(sharedStarts, sharedEnds, count, pending);
     if (!findsFirstMatch) {
       readFirstWords(
           sharedStarts, count); // The caller's loop would not overlap these cache misses.
@@ -150,13 +197,12 @@ final class RowFinder {
     }
   }
 
-  private int collectNonEmptyRanges(int count) {
-    int pendingCount = 0;
-    for (int i = 0; i < count; i++) {
-      pending[pendingCount] = i;
-      pendingCount += (sharedStarts[i] - sharedEnds[i]) >>> (Integer.SIZE - 1);
+  /** Outputs the index of each range that has a row, and returns their number. */
+  private static int selectNonEmptyRanges(int[] starts, int[] ends, int rangeCount, int[] output) {
+    for (int i = 0; i < rangeCount; i++) {
+      output[i] = (starts[i] - ends[i]) >>> (Integer.SIZE - 1);
     }
-    return pendingCount;
+    return compactFlags(output, rangeCount);
   }
 
   /** Advances each pending range by one row unless that has its code. Returns how many go on. */

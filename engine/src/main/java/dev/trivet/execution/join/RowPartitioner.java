@@ -14,6 +14,10 @@ final class RowPartitioner {
   private final SlotFunction function;
   private final int partitionShift;
   private final List<List<RowChunk>> partitions;
+
+  /** For each partition, the input chunks that had rows of no other, and needed no copy. */
+  private final List<List<RowChunk>> wholeChunks;
+
   private final long[][] openWords;
 
   /** For each partition, the next index in {@link #openWords}. */
@@ -28,18 +32,23 @@ final class RowPartitioner {
     this.function = function;
     this.partitionShift = partitionShift;
     partitions = Stream.<List<RowChunk>>generate(ArrayList::new).limit(partitionCount).toList();
+    wholeChunks = Stream.<List<RowChunk>>generate(ArrayList::new).limit(partitionCount).toList();
     openWords = new long[partitionCount][];
     positions = new int[partitionCount];
     chunkLimit = RowChunk.getRowCapacity(spec.wordCount) * spec.wordCount;
     Arrays.fill(positions, chunkLimit);
   }
 
-  /** Moves the rows of {@code chunk}, and recycles it. */
+  /** Moves the rows of {@code chunk}, which the caller must not use again. */
   void moveRows(RowChunk chunk) {
     chunk.readCodes(spec.codeMask, codes);
     function.findSlots(codes, chunk.rowCount, slots);
-    if (countPartitionChanges(slots, chunk.rowCount, partitionShift) * MIN_RUN_ROW_COUNT
-        < chunk.rowCount) {
+    int changeCount = countPartitionChanges(slots, chunk.rowCount, partitionShift);
+    if (changeCount == 0) {
+      wholeChunks.get(slots[0] >>> partitionShift).add(chunk);
+      return;
+    }
+    if (changeCount * MIN_RUN_ROW_COUNT < chunk.rowCount) {
       copyRuns(chunk.words, chunk.rowCount, chunk.wordCount);
     } else {
       scatterRows(chunk.words, chunk.rowCount, chunk.wordCount);
@@ -49,6 +58,8 @@ final class RowPartitioner {
 
   /** Removes the chunks of {@code partition}, and adds them to {@code output}. */
   void drainPartition(int partition, List<RowChunk> output) {
+    output.addAll(wholeChunks.get(partition));
+    wholeChunks.get(partition).clear();
     List<RowChunk> chunks = partitions.get(partition);
     if (!chunks.isEmpty()) {
       chunks.getLast().rowCount = positions[partition] / spec.wordCount;

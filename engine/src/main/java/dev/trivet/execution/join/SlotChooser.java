@@ -19,13 +19,47 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
   private static final int MIN_ROWS_PER_RANGE = 1 << 11;
   private static final int MAX_RANGE_COUNT = 1 << 11;
   private static final int SAMPLES_PER_RANGE = 64;
+  private static final int ORDER_SAMPLE_ROW_COUNT = 256;
 
   /** Returns a function that suits codes which are mostly distinct, if they can be. */
   SlotFunction chooseFunction(List<RowChunk> chunks) {
-    if (codeRange < rowCount / 2 || codeRange > getMaxDirectSlotCount()) {
+    if (codeRange < rowCount / 2) {
       return chooseFunctionForDuplicates(chunks);
     }
-    return new SlotFunction.Direct(minimumCode, roundToEntries(codeRange), 0);
+    if (codeRange <= getMaxDirectSlotCount()) {
+      return new SlotFunction.Direct(minimumCode, roundToEntries(codeRange), 0);
+    }
+    long maxEntryCount =
+        Math.clamp(
+                rowCount * DIRECT_SLOTS_PER_ROW, MIN_HASH_SLOT_COUNT, SlotFunction.MAX_SLOT_COUNT)
+            >>> RankDirectory.ENTRY_SHIFT;
+    int shift = Long.SIZE - Long.numberOfLeadingZeros((codeRange - 1) / maxEntryCount);
+    long entryCount = ((codeRange - 1) >>> shift) + 1;
+    SlotFunction scaled =
+        new SlotFunction.Scaled(minimumCode, entryCount << RankDirectory.ENTRY_SHIFT, shift);
+    return isWorthTrying(scaled, chunks.getFirst()) ? scaled : chooseFunctionForDuplicates(chunks);
+  }
+
+  /**
+   * Returns whether few of the first rows collide. Since skewed codes make the build start over, a
+   * large table must also have ordered rows or an ordered probe.
+   */
+  private boolean isWorthTrying(SlotFunction scaled, RowChunk chunk) {
+    long[] codes = new long[Math.min(chunk.rowCount, ORDER_SAMPLE_ROW_COUNT)];
+    int descentCount = 0;
+    for (int row = 0; row < codes.length; row++) {
+      codes[row] = chunk.getCode(row, spec.codeMask);
+      descentCount += row > 0 && codes[row] < codes[row - 1] ? 1 : 0;
+    }
+    int[] slots = new int[codes.length];
+    scaled.findSlots(codes, codes.length, slots);
+    Arrays.sort(slots);
+    int collisionCount = 0;
+    for (int i = 1; i < slots.length; i++) {
+      collisionCount += slots[i] == slots[i - 1] ? 1 : 0;
+    }
+    boolean isOrdered = descentCount <= codes.length / 4 || spec.keyFormat.hasTemporalKey();
+    return collisionCount <= codes.length / 8 && (isOrdered || rowCount < MIN_RANGED_ROW_COUNT);
   }
 
   /** Returns a function that puts few codes into a directory entry, however many rows each has. */
@@ -34,8 +68,11 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
     if (codeRange <= getMaxDirectSlotCount() >>> shift) {
       return new SlotFunction.Direct(minimumCode, codeRange << shift, shift);
     }
+    // Twice the slots halve the collisions, and a small directory stays cached.
+    long slotsPerRow =
+        rowCount < MIN_RANGED_ROW_COUNT / 2 ? 2 * HASH_SLOTS_PER_ROW : HASH_SLOTS_PER_ROW;
     long slotCount =
-        Math.clamp(rowCount * HASH_SLOTS_PER_ROW, MIN_HASH_SLOT_COUNT, SlotFunction.MAX_SLOT_COUNT);
+        Math.clamp(rowCount * slotsPerRow, MIN_HASH_SLOT_COUNT, SlotFunction.MAX_SLOT_COUNT);
     return rowCount < MIN_RANGED_ROW_COUNT || spec.keyFormat.exactKeys.length == 0
         ? new SlotFunction.Hashed(roundToEntries(slotCount))
         : divideAmongRanges(slotCount, chunks);

@@ -8,6 +8,7 @@ import java.util.Arrays;
  */
 sealed interface SlotFunction {
   long MAX_SLOT_COUNT = (1L << Integer.SIZE) - (1 << 20);
+  long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   long slotCount();
 
@@ -15,8 +16,8 @@ sealed interface SlotFunction {
 
   /** Returns a hash of 32 bits. */
   private static long computeHash(long code) {
-    long hash = code * 0x9E3779B97F4A7C15L;
-    return ((hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L) >>> 32;
+    long hash = code * HASH_MULTIPLIER;
+    return ((hash ^ (hash >>> 32)) * HASH_MULTIPLIER) >>> 32;
   }
 
   /**
@@ -38,6 +39,28 @@ sealed interface SlotFunction {
         long slot = codes[i] - minimumCode;
         long outside = (slot | (codeCount - slot)) >> (Long.SIZE - 1);
         slots[i] = (int) ((slot & ~outside) | (codeCount & outside));
+      }
+    }
+  }
+
+  /**
+   * The entry is the code's distance from {@code minimumCode}, shifted right by a positive {@code
+   * shift}, and the slot within it is a hash. That spreads a hash partition of dense keys evenly,
+   * and rows that arrive in the order of their keys access the table sequentially.
+   */
+  record Scaled(long minimumCode, long slotCount, int shift) implements SlotFunction {
+    @Override
+    public void findSlots(long[] codes, int count, int[] slots) {
+      long minimum = minimumCode;
+      long limit = slotCount;
+      long lastEntry = (slotCount >>> RankDirectory.ENTRY_SHIFT) - 1;
+      int distance = shift;
+      for (int i = 0; i < count; i++) {
+        long entry = (codes[i] - minimum) >>> distance;
+        long hash = (codes[i] * HASH_MULTIPLIER) >>> (Long.SIZE - RankDirectory.ENTRY_SHIFT);
+        long slot = (entry << RankDirectory.ENTRY_SHIFT) | hash;
+        long outside = (lastEntry - entry) >> (Long.SIZE - 1);
+        slots[i] = (int) ((slot & ~outside) | (limit & outside));
       }
     }
   }

@@ -94,7 +94,7 @@ final class SpilledJoin {
     // Opened first, so that the disks read ahead while the table is built and probed.
     List<SpillFile.Reader> probeReaders = openReaders(probeFile);
     openNextBuildFile();
-    ProbeGroup group = new ProbeGroup(spec, build.buildSide(), context, team);
+    ProbeGroup group = new ProbeGroup(spec, build.buildSide(), context, team, null);
     team.runOnAllLanes(
         lane -> {
           BatchSink prober = group.openProber(lane, downstreams.get(lane));
@@ -118,7 +118,8 @@ final class SpilledJoin {
         try (MemoryReservation memory = context.createReservation()) {
           List<BuildRows> piece = BuildRows.createForLanes(spec, context, team.getLaneCount());
           isLastPiece = buildFile == null || !fillPiece(buildReaders, piece, memory);
-          probePiece(TableBuilder.build(spec, piece, team), probeFile, matches, isLastPiece);
+          JoinTable table = TableBuilder.build(spec, BuildInput.takeRows(spec, piece), team);
+          probePiece(table, probeFile, matches, isLastPiece);
         }
       }
     }

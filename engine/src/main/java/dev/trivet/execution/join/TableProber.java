@@ -57,8 +57,8 @@ final class TableProber {
     comparator = spec.stringKeys.isEmpty() ? null : new KeyComparator(spec, table);
     trustsCodes = comparator == null && filter == null;
     hasResidual = !spec.join.residual().equals(Constant.TRUE);
-    projector = new PairProjector(spec, table, spec.join.outputs());
-    needsOneMatch = type == JoinType.SEMI || type == JoinType.ANTI || type == JoinType.MARK;
+    projector = new PairProjector(spec, table, spec.outputSources);
+    needsOneMatch = spec.needsOneMatch();
     emitsPairs = !needsOneMatch && type != JoinType.RIGHT_SEMI && type != JoinType.RIGHT_ANTI;
     this.buildMatches = buildMatches;
     keyIndexes = spec.probeKeyIndexes;
@@ -86,6 +86,9 @@ final class TableProber {
     long[] codes = findRanges(batch);
     if (table.summary.hasUniqueCodes() || (needsOneMatch && trustsCodes)) {
       joinFirstPairs(batch, comparator);
+    } else if (emitsPairs && table.directory.hasEntryPerCode()) {
+      enumerateRanges(batch);
+      emitProbeRows(batch);
     } else {
       enumeratePairs(batch, codes);
       emitProbeRows(batch);
@@ -169,6 +172,39 @@ final class TableProber {
       count += (starts[row] - ends[row]) >>> (Integer.SIZE - 1);
     }
     return count;
+  }
+
+  /** Like {@link #enumeratePairs}, for ranges whose rows all have the probe row's code. */
+  private void enumerateRanges(Batch batch) {
+    int[] starts = finder.getStarts();
+    int[] ends = finder.getEnds();
+    int capacity = context.getBatchRowCount();
+    reserveRows(capacity);
+    int count = 0;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      for (int start = starts[row], length; start < ends[row]; start += length) {
+        length = Math.min(ends[row] - start, capacity - count);
+        fillPairs(row, start, count, count + length, probeRows, buildRows);
+        count += length;
+        if (count == capacity) {
+          context.checkpoint();
+          emitCandidates(batch, count);
+          count = 0;
+          if (!downstream.needsInput()) {
+            return;
+          }
+        }
+      }
+    }
+    emitCandidates(batch, count);
+  }
+
+  private static void fillPairs(
+      int probeRow, int firstBuildRow, int start, int end, int[] probeRows, int[] buildRows) {
+    for (int i = start; i < end; i++) {
+      probeRows[i] = probeRow;
+      buildRows[i] = i + (firstBuildRow - start);
+    }
   }
 
   private void enumeratePairs(Batch batch, long[] codes) {

@@ -104,6 +104,17 @@ final class WordPages {
     }
   }
 
+  /** Copies {@code count} rows from {@code firstRow} on to the start of {@code output}. */
+  void loadRange(int firstRow, int count, long[] output) {
+    for (int start = 0, copiedCount; start < count; start += copiedCount) {
+      int page = findPage(firstRow + start);
+      int pageRow = firstRow + start - getBaseRow(page);
+      copiedCount = Math.min(count - start, pageRowCount + 1 - pageRow);
+      System.arraycopy(
+          pages[page], pageRow * wordCount, output, start * wordCount, copiedCount * wordCount);
+    }
+  }
+
   private static void storeWords(
       long[] input, int stride, int word, int[] rows, int count, int baseRow, long[] output) {
     for (int i = 0; i < count; i++) {

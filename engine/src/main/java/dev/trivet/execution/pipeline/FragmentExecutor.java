@@ -44,7 +44,7 @@ public final class FragmentExecutor {
   final FragmentAnalysis analysis;
   final OperatorContext context;
   final FragmentInputs inputs;
-  final JoinPipelines joins = new JoinPipelines(this);
+  final JoinPipelines joins;
 
   private final UnaryPipelines operators = new UnaryPipelines(this);
   private final TaskLayout layout;
@@ -68,6 +68,7 @@ public final class FragmentExecutor {
     this.context = context;
     this.inputs = inputs;
     this.threads = threads;
+    joins = new JoinPipelines(this);
     localTasks =
         IntStream.range(0, layout.getTaskCount())
             .filter(task -> layout.taskNodeIds().get(task).equals(nodeId))

@@ -2,6 +2,7 @@ package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.execution.LaneTeam;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.JoinBuilder;
 import dev.trivet.execution.join.ProbeGroup;
@@ -19,9 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** Starts a join's build on its own threads, and puts its probe into the left input's pipeline. */
 final class JoinPipelines {
   private final FragmentExecutor executor;
+  private final JoinChains chains;
 
   JoinPipelines(FragmentExecutor executor) {
     this.executor = executor;
+    chains = new JoinChains(executor.analysis);
   }
 
   Pipeline prepare(Join join, Scope scope) {
@@ -55,7 +58,7 @@ final class JoinPipelines {
             side -> {
               // Each bucket's probe ends a use of its own; the loop's use ends after all buckets.
               side.retain(join.isReplicated() ? 1 : 0);
-              return createGroup(side);
+              return createGroup(join, side);
             });
     return LaneSinks.wrapEach(
         sinks, sink -> new DeferredSink(() -> Futures.await(group).openProber(sink)));
@@ -64,21 +67,26 @@ final class JoinPipelines {
   List<BatchSink> openProbers(
       Join join, BuildSide side, RangeSequence ranges, List<BatchSink> sinks) {
     if (!ranges.sharesProbe(side)) {
-      return LaneSinks.wrapEach(sinks, createGroup(side)::openProber);
+      return LaneSinks.wrapEach(sinks, createGroup(join, side)::openProber);
     }
     SharedProbe probe =
         ranges.getSharedProbe(
             join.id(),
             () -> {
               side.retain(1);
-              return new SharedProbe(createGroup(side), sinks.size(), ranges.rangeCount);
+              return new SharedProbe(createGroup(join, side), sinks.size(), ranges.rangeCount);
             });
     side.release();
     return probe.openProbers(sinks);
   }
 
-  private ProbeGroup createGroup(BuildSide side) {
-    return new ProbeGroup(side.getSpec(), side, executor.context, executor.getLaneCount());
+  private ProbeGroup createGroup(Join join, BuildSide side) {
+    return new ProbeGroup(
+        side.getSpec(),
+        side,
+        executor.context,
+        new LaneTeam(executor.getLaneCount()),
+        chains.findLink(join));
   }
 
   /** Starts a build in the first range. Each range must end one use of the result. */

@@ -1,0 +1,11 @@
+package dev.trivet.execution.join;
+
+/** The immutable, resident rows of a join's build side. */
+sealed interface BuildTable permits ArrayTable, JoinTable {
+  JoinSpec getSpec();
+
+  long getRetainedBytes();
+
+  /** Returns whether no two rows that can match have the same code; may be a false negative. */
+  boolean hasUniqueCodes();
+}

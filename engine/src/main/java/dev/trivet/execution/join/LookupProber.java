@@ -1,0 +1,139 @@
+package dev.trivet.execution.join;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.expression.CompiledFilter;
+import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.plan.JoinType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Probes a table in which a row has at most one match. Unlike {@link TableProber} it lists no
+ * pairs: the matching words become further columns of the probe batch, whose rows are then selected
+ * once, in their order.
+ */
+final class LookupProber {
+  /** With fewer matches, the unmatched rows cost the next join more than removing them does. */
+  private static final double MIN_CHAINED_MATCH_FRACTION = 0.6;
+
+  private final JoinType type;
+  private final int matchBit;
+  private final WordFinder finder;
+  private final @Nullable Residual residual;
+  private final LookupProjector projector;
+  private final @Nullable ChainLink link;
+  private final BatchSink downstream;
+  private int[] selection = new int[0];
+  private int[] residualSelection = new int[0];
+
+  private record Residual(LookupProjector projector, CompiledFilter filter) {}
+
+  private LookupProber(
+      JoinSpec spec, WordFinder finder, @Nullable ChainLink link, BatchSink downstream) {
+    this.link = link;
+    this.finder = finder;
+    this.downstream = downstream;
+    type = spec.join.type();
+    matchBit = spec.getMatchBit();
+    projector = new LookupProjector(spec, spec.outputSources);
+    residual =
+        spec.hasCondition
+            ? new Residual(
+                new LookupProjector(spec, spec.conditionSources),
+                ExpressionCompiler.compileFilter(spec.condition, spec.conditionSources.columns))
+            : null;
+  }
+
+  /** Returns a prober for one lane, or null if {@code table} needs a {@link TableProber}. */
+  static @Nullable LookupProber tryCreate(
+      JoinSpec spec, BuildTable table, @Nullable ChainLink link, BatchSink downstream) {
+    return switch (table) {
+      case ArrayTable array -> new LookupProber(spec, new ArrayWordFinder(array), link, downstream);
+      case JoinTable rows -> {
+        // Without a payload, a direct directory decides the join, and no row need be read.
+        boolean readsRows = !rows.directory.isDirect() || !spec.payloadColumns.isEmpty();
+        yield spec.allowsLookup && rows.hasUniqueCodes() && readsRows
+            ? new LookupProber(spec, new DirectoryWordFinder(rows), link, downstream)
+            : null;
+      }
+    };
+  }
+
+  void probe(Batch batch) {
+    int rowCount = batch.rowCount();
+    long[][] words = finder.findWords(batch);
+    int matchCount = countMatches(words[0], rowCount, matchBit);
+    if (matchCount < rowCount && type.keepsUnmatchedLeft() && type != JoinType.ANTI) {
+      downstream.accept(projector.projectOuterRows(batch, words));
+      return;
+    }
+    if (link != null && canDeferSelection(matchCount, rowCount)) {
+      downstream.accept(projector.projectChainedRows(batch, words, link.keyIndex()));
+      link.onUnmatchedRows().accept(rowCount - matchCount);
+      return;
+    }
+    int count = type == JoinType.ANTI ? rowCount - matchCount : matchCount;
+    if (count > 0 && count < rowCount) {
+      if (selection.length < rowCount) {
+        selection = new int[words[0].length];
+      }
+      selectRows(words[0], rowCount, matchBit, type == JoinType.ANTI, selection);
+    }
+    if (residual != null && count > 0) {
+      count = retainRows(residual, batch, words, count);
+    }
+    if (count > 0) {
+      downstream.accept(projector.projectRows(batch, words, selection, count));
+    }
+  }
+
+  private boolean canDeferSelection(int matchCount, int rowCount) {
+    return residual == null
+        && type != JoinType.ANTI
+        && matchCount < rowCount
+        && matchCount >= MIN_CHAINED_MATCH_FRACTION * rowCount;
+  }
+
+  /** Narrows the {@code count} selected rows to those that satisfy {@code condition}. */
+  private int retainRows(Residual condition, Batch batch, long[][] words, int count) {
+    if (residualSelection.length < batch.rowCount()) {
+      residualSelection = new int[words[0].length];
+    }
+    int[] rows = selection;
+    int[] retained = residualSelection;
+    int retainedCount =
+        condition.filter.select(
+            condition.projector.projectRows(batch, words, rows, count), retained);
+    if (retainedCount < count) {
+      if (count < batch.rowCount()) {
+        translateIndexes(retained, retainedCount, rows);
+      }
+      selection = retained;
+      residualSelection = rows;
+    }
+    return retainedCount;
+  }
+
+  private static void translateIndexes(int[] indexes, int count, int[] rows) {
+    for (int i = 0; i < count; i++) {
+      indexes[i] = rows[indexes[i]];
+    }
+  }
+
+  private static int countMatches(long[] firstWords, int rowCount, int matchBit) {
+    long count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      count += (firstWords[row] >>> matchBit) & 1;
+    }
+    return (int) count;
+  }
+
+  private static void selectRows(
+      long[] firstWords, int rowCount, int matchBit, boolean selectsUnmatched, int[] output) {
+    int inversion = selectsUnmatched ? 1 : 0;
+    for (int row = 0, count = 0; row < rowCount; row++) {
+      output[count] = row;
+      count += ((int) (firstWords[row] >>> matchBit) & 1) ^ inversion;
+    }
+  }
+}
