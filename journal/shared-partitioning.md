@@ -20,6 +20,16 @@ of three alternating runs.
 
 Reuse includes the tables' own distribution keys, and so the joins that run a bucket at a time.
 
+## Subsets of keys
+
+Each join, aggregate and window passes its keys down the plan, and each exchange below may use the part that it has in
+common with them. The cost model prices the most frequent value. A subset with a computed key is refused, since no
+statistic bounds its skew.
+
+On 24 workers at scale factor 3, keyed, one warm run each: d17 sends 73 MB in place of 84, and d19 3.7 in place of 7.4. d07
+sends 43.5 in place of 40.7: with the disks priced as the limit, the search moved `inventory` to the window's partitioning.
+CPU times on that loaded machine were within the noise. d03 needs a remote lookup to keep its table's distribution.
+
 ## Wrong guesses
 
 - A further phase was priced at 3 ms. On `flash-40`, where CPU limits every plan, the search then split

@@ -6,12 +6,15 @@ import java.util.List;
  * A summary of a join's build keys, which scans of the same fragment wait for and then use to skip
  * pages and rows. It may pass rows that have no match, and never drops a row that has one.
  *
- * @param keyIndexes the join keys that it covers, none of them null-safe
+ * @param keys the outputs of the build side that it covers, each the key of an equality that is not
+ *     null-safe
  * @param global whether all tasks' parts are sent to every worker. A replicated join never needs
  *     that. Otherwise a filter that is not global covers only the task's (or bucket's) build rows,
  *     so each target must be read on the task (or bucket) whose build rows have its keys.
+ * @param rangeOnly whether it holds only the minimum and the maximum of its one key, an ordered
+ *     long
  */
-public record RuntimeFilter(int id, List<Integer> keyIndexes, boolean global) {
+public record RuntimeFilter(int id, List<Column> keys, boolean global, boolean rangeOnly) {
   /**
    * Applies filter {@code id} to a scan's columns, one for each of the filter's keys.
    *

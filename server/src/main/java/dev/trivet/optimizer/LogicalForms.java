@@ -7,6 +7,7 @@ import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.optimizer.rewrite.SharedInputs;
+import dev.trivet.optimizer.search.DeferredJoins;
 import dev.trivet.optimizer.search.DependentAggregation;
 import dev.trivet.optimizer.search.LateMaterialization;
 import dev.trivet.optimizer.search.OuterJoinUnion;
@@ -21,9 +22,11 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.Plans;
 import dev.trivet.sql.planner.PlanProperties;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,12 +57,17 @@ final class LogicalForms {
   private final int laneCount;
   private final PlanNode root;
   private final List<Rewrite> rewrites;
-  private final Rewrite lookupRewrite;
+  private final List<Rewrite> speculativeRewrites;
   private final Rewrite rejoinRewrite;
-  private boolean assumesUniqueKeys = true;
+  private final Set<Optimization> failedOptimizations = EnumSet.noneOf(Optimization.class);
 
-  /** A form and its best plan. If {@code isLate}, that plan fails on a duplicate lookup key. */
-  record Choice(PlanNode root, PlanSearch.Result result, boolean isLate) {}
+  /**
+   * A form and its best plan.
+   *
+   * @param speculation the optimization whose assumption the plan checks, or null. The plan raises
+   *     a cardinality violation if that assumption is false.
+   */
+  record Choice(PlanNode root, PlanSearch.Result result, @Nullable Optimization speculation) {}
 
   LogicalForms(
       PlanNode boundRoot,
@@ -110,27 +118,44 @@ final class LogicalForms {
             Optimization.LATE_LOOKUPS,
             MAX_RISKY_TIME_FRACTION,
             plan -> TopRejoin.propose(plan, estimator, allocator));
-    lookupRewrite =
-        new Rewrite(
-            Optimization.LATE_LOOKUPS,
-            MAX_RISKY_TIME_FRACTION,
-            plan -> LateMaterialization.propose(plan, estimator, allocator));
+    speculativeRewrites =
+        List.of(
+            new Rewrite(
+                Optimization.LATE_LOOKUPS,
+                MAX_RISKY_TIME_FRACTION,
+                plan -> LateMaterialization.propose(plan, estimator, allocator)),
+            createDeferral(DeferredJoins.Extent.NARROW_CONDITIONS),
+            createDeferral(DeferredJoins.Extent.ALL));
+  }
+
+  private Rewrite createDeferral(DeferredJoins.Extent extent) {
+    boolean isForced = settings.forces(Optimization.DEFERRED_JOINS);
+    return new Rewrite(
+        Optimization.DEFERRED_JOINS,
+        MAX_RISKY_TIME_FRACTION,
+        plan -> DeferredJoins.propose(plan, estimator, allocator, extent, isForced));
   }
 
   Choice chooseForm(Function<PlanNode, PlanSearch.Result> searcher) {
-    Choice best = new Choice(root, searcher.apply(root), false);
+    Choice best = new Choice(root, searcher.apply(root), null);
     for (Rewrite rewrite : rewrites) {
       best = rewrite.improveChoice(best, best.root(), searcher);
     }
-    // These two are alternatives.
+    // These are alternatives.
     PlanNode base = best.root();
-    best = assumesUniqueKeys ? lookupRewrite.improveChoice(best, root, searcher) : best;
+    for (Rewrite rewrite : speculativeRewrites) {
+      if (!failedOptimizations.contains(rewrite.optimization)) {
+        best = rewrite.improveChoice(best, root, searcher);
+      }
+    }
     return rejoinRewrite.improveChoice(best, base, searcher);
   }
 
-  /** Leaves out the form with late lookups from now on. */
-  void recordDuplicateKey() {
-    assumesUniqueKeys = false;
+  /** Leaves out the forms with {@code speculation} from now on. */
+  void recordFailure(Optimization speculation) {
+    failedOptimizations.add(speculation);
+    // A form with deferred joins has late lookups too.
+    failedOptimizations.add(Optimization.DEFERRED_JOINS);
   }
 
   private PlanNode simplifyPlan(PlanNode plan) {
@@ -207,7 +232,12 @@ final class LogicalForms {
               _ ->
                   Optional.ofNullable(proposer.apply(plan))
                       .map(form -> ColumnPruner.prune(form, resultColumns)))
-          .map(form -> new Choice(form, searcher.apply(form), equals(lookupRewrite)))
+          .map(
+              form ->
+                  new Choice(
+                      form,
+                      searcher.apply(form),
+                      speculativeRewrites.contains(this) ? optimization : null))
           .filter(
               choice ->
                   settings.forces(optimization)

@@ -37,7 +37,7 @@ public record OptimizedPlan(
     }
 
     @Override
-    public @Nullable OptimizedPlan replanWithoutLateLookups() {
+    public @Nullable OptimizedPlan replanWithoutSpeculation() {
       return null;
     }
   }
@@ -56,7 +56,10 @@ public record OptimizedPlan(
      */
     OptimizedPlan replanLargeBroadcast(int joinId, Set<Integer> committedIds);
 
-    /** Returns a plan that assumes no lookup key to be unique, or null if this one does not. */
-    @Nullable OptimizedPlan replanWithoutLateLookups();
+    /**
+     * Returns a plan without the late lookups or the deferred joins whose check has failed, or null
+     * if this plan has neither.
+     */
+    @Nullable OptimizedPlan replanWithoutSpeculation();
   }
 }

@@ -153,18 +153,18 @@ public final class Optimizer {
         settings,
         planningSeconds,
         this::predictAlternatives,
-        new ChosenPlan(result, plan.layout(), choice.isLate()));
+        new ChosenPlan(result, plan.layout(), choice.speculation()));
   }
 
   private final class ChosenPlan implements OptimizedPlan.Replanner {
     private final PlanSearch.Result result;
     private final TaskLayout layout;
-    private final boolean isLate;
+    private final @Nullable Optimization speculation;
 
-    ChosenPlan(PlanSearch.Result result, TaskLayout layout, boolean isLate) {
+    ChosenPlan(PlanSearch.Result result, TaskLayout layout, @Nullable Optimization speculation) {
       this.result = result;
       this.layout = layout;
-      this.isLate = isLate;
+      this.speculation = speculation;
     }
 
     @Override
@@ -204,11 +204,11 @@ public final class Optimizer {
     }
 
     @Override
-    public @Nullable OptimizedPlan replanWithoutLateLookups() {
-      if (!isLate) {
+    public @Nullable OptimizedPlan replanWithoutSpeculation() {
+      if (speculation == null) {
         return null;
       }
-      forms.recordDuplicateKey();
+      forms.recordFailure(speculation);
       return choosePlan(System.nanoTime());
     }
 

@@ -142,6 +142,10 @@ public record PlannerSettings(
     CHECKPOINTS,
     /** Dropping the probe rows that cannot be among the first rows of a limited sort. */
     TOP_THRESHOLDS,
+    /** Filtering a scan by the key range of a build side whose keys are too many to send. */
+    RANGE_FILTERS,
+    /** Running the joins that drop few rows after a limited sort, on its first rows alone. */
+    DEFERRED_JOINS,
     /** Computing only those groups of a subquery that its join can match. */
     SEMI_JOIN_REDUCTION,
     /** Spreading a large window partition, or a large group of a percentile, over all lanes. */
@@ -187,6 +191,9 @@ public record PlannerSettings(
                 Optimization.CHECKPOINTS,
                 Optimization.SEMI_JOIN_REDUCTION,
                 Optimization.PARTITION_SPLITTING,
+                Optimization.PARTITION_REUSE,
+                Optimization.RANGE_FILTERS,
+                Optimization.DEFERRED_JOINS,
                 Optimization.CTE_INLINING,
                 Optimization.REPLICATION,
                 Optimization.REMOTE_LOOKUPS,

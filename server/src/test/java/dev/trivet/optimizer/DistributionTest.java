@@ -230,9 +230,9 @@ class DistributionTest {
         .flatExtracting(Scan::outputs)
         .extracting(Column::name)
         .doesNotContain("receipt_code", "batch_code", "product_name");
-    OptimizedPlan plain = plan.replanner().replanWithoutLateLookups();
+    OptimizedPlan plain = plan.replanner().replanWithoutSpeculation();
     assertThat(findNodes(plain, Join.class)).noneMatch(join -> join.type() == JoinType.SINGLE);
-    assertThat(plain.replanner().replanWithoutLateLookups()).isNull();
+    assertThat(plain.replanner().replanWithoutSpeculation()).isNull();
   }
 
   @Test

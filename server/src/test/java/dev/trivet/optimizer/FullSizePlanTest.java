@@ -56,9 +56,11 @@ class FullSizePlanTest {
             .isLessThanOrEqualTo(getMaxRowCount(exchange.routing()));
       }
       for (Join join : TestPlanner.findNodes(plan, Join.class)) {
-        if (!join.runtimeFilters().isEmpty()) {
+        List<RuntimeFilter> keyFilters =
+            join.runtimeFilters().stream().filter(filter -> !filter.rangeOnly()).toList();
+        if (!keyFilters.isEmpty()) {
           boolean hasAllKeys =
-              join.isReplicated() || join.runtimeFilters().stream().anyMatch(RuntimeFilter::global);
+              join.isReplicated() || keyFilters.stream().anyMatch(RuntimeFilter::global);
           assertThat(countBuildRows(planner, plan, join) / (hasAllKeys ? 1 : workerCount))
               .as("%s: filter keys of join %d", name, join.id())
               .isLessThanOrEqualTo((double) Sizing.getMaxFilterKeyCount(NODE.memoryBytes()));

@@ -31,7 +31,7 @@ final class SqlFileTest {
               "on",
               0,
               7,
-              "replication, semi_join_reduction, late_lookups, partition_splitting"),
+              "replication, semi_join_reduction, late_lookups, partition_splitting, range_filters"),
           new PlanShape(
               "materialize_all",
               "auto",
@@ -42,8 +42,10 @@ final class SqlFileTest {
           new PlanShape("balanced", "repartition", "off", 1, 1, "checkpoints"),
           new PlanShape("balanced", "auto", "on", 0, 1, "remote_lookups"),
           new PlanShape("right_deep", "auto", "off", 1, 3, "remote_lookups, checkpoints"),
+          new PlanShape(
+              "balanced", "auto", "on", 0, 4, "partition_reuse, range_filters, deferred_joins"),
           new PlanShape("left_deep", "auto", "off", 1, 2),
-          new PlanShape("left_deep", "repartition", "on", 0, 5, "checkpoints"),
+          new PlanShape("left_deep", "repartition", "on", 0, 5, "checkpoints, range_filters"),
           new PlanShape("right_deep", "auto", "on", 1, 1),
           new PlanShape("right_deep", "repartition", "off", 0, 8192),
           new PlanShape("segmented_by_memory", "auto", "off", 0, 3, "checkpoints"),

@@ -59,6 +59,21 @@ public final class KeyFilter {
     fillKeySet(types, keys.chunks, count < MIN_PARALLEL_KEY_COUNT ? new LaneTeam(1) : team);
   }
 
+  private KeyFilter(KeyFilter bounds) {
+    minimums = bounds.minimums;
+    maximums = bounds.maximums;
+    isEmpty = bounds.isEmpty;
+    hasShortHashes = false;
+    keySet = new KeyRange(minimums[0], maximums[0]);
+    sortedValues = null;
+    listedHashes = null;
+  }
+
+  /** Returns a filter of all values within the range of this one's key, an ordered long. */
+  public KeyFilter widenToRange() {
+    return new KeyFilter(this);
+  }
+
   static boolean usesValues(List<DataType> types) {
     return types.size() == 1 && types.getFirst().isOrderedLong();
   }
@@ -101,9 +116,9 @@ public final class KeyFilter {
       @Override
       public int select(Batch columns, int[] selection) {
         long[] keys =
-            keySet instanceof KeyBitmap
-                ? ((LongVector) columns.getColumn(0)).values()
-                : hasher.hash(columns);
+            keySet instanceof BloomFilter
+                ? hasher.hash(columns)
+                : ((LongVector) columns.getColumn(0)).values();
         rehashIfShort(keys, columns.rowCount());
         keySet.testKeys(keys, columns.rowCount(), selection);
         return RowFinder.compactFlags(selection, columns.rowCount());

@@ -4,7 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 
 /** A superset of a runtime filter's keys, in which each key sets bits of one word. */
-abstract sealed class KeySet permits KeyBitmap, BloomFilter {
+abstract sealed class KeySet permits KeyBitmap, BloomFilter, KeyRange {
   private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
 
   final long[] words;

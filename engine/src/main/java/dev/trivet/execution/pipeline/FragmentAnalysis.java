@@ -128,13 +128,6 @@ public final class FragmentAnalysis {
     return Integer.MAX_VALUE - filter.id();
   }
 
-  /** Returns the indexes of a filter's keys in the join's right input. */
-  static int[] getKeyIndexes(Join join, RuntimeFilter filter) {
-    return Column.findIndexes(
-        filter.keyIndexes().stream().map(key -> join.keys().get(key).right()).toList(),
-        join.right().outputs());
-  }
-
   static boolean isExchanged(Join join, RuntimeFilter filter) {
     return filter.global() && !join.isReplicated();
   }

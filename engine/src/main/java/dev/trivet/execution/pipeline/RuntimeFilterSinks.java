@@ -5,15 +5,16 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.join.FilterKeySender;
+import dev.trivet.execution.join.KeyBoundsSink;
 import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.execution.join.KeyFilterBuilder;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.RuntimeFilter;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -37,15 +38,21 @@ final class RuntimeFilterSinks {
   List<BatchSink> wrap(List<BatchSink> sinks) {
     List<BatchSink> chain = sinks;
     for (RuntimeFilter filter : join.runtimeFilters()) {
-      int[] keyIndexes = FragmentAnalysis.getKeyIndexes(join, filter);
-      List<DataType> types =
-          Arrays.stream(keyIndexes).mapToObj(i -> join.right().outputs().get(i).type()).toList();
+      int[] keyIndexes = Column.findIndexes(filter.keys(), join.right().outputs());
+      List<DataType> types = Column.getTypes(filter.keys());
       Iterator<BatchSink> keySinks =
           (FragmentAnalysis.isExchanged(join, filter)
                   ? startExchange(filter, types)
                   : createCollectors(filter, types, /* receivesMessages= */ false))
               .iterator();
-      chain = LaneSinks.wrapEach(chain, sink -> copyKeys(keyIndexes, keySinks.next(), sink));
+      chain =
+          LaneSinks.wrapEach(
+              chain,
+              sink ->
+                  copyKeys(
+                      keyIndexes,
+                      filter.rangeOnly() ? new KeyBoundsSink(keySinks.next()) : keySinks.next(),
+                      sink));
     }
     return chain;
   }
@@ -75,9 +82,13 @@ final class RuntimeFilterSinks {
     KeyFilterBuilder builder =
         new KeyFilterBuilder(
             types, memory, executor.context.getMaxFilterKeyCount(), executor.getLaneCount());
+    Consumer<Optional<KeyFilter>> publisher =
+        built ->
+            owner
+                .getFilter(filter.id())
+                .complete(filter.rangeOnly() ? built.map(KeyFilter::widenToRange) : built);
     return IntStream.range(0, executor.getLaneCount())
-        .<BatchSink>mapToObj(
-            lane -> new Collector(builder, lane, receivesMessages, owner.getFilter(filter.id())))
+        .<BatchSink>mapToObj(lane -> new Collector(builder, lane, receivesMessages, publisher))
         .toList();
   }
 
@@ -101,7 +112,7 @@ final class RuntimeFilterSinks {
       KeyFilterBuilder builder,
       int lane,
       boolean receivesMessages,
-      CompletableFuture<Optional<KeyFilter>> result)
+      Consumer<Optional<KeyFilter>> publisher)
       implements BatchSink {
     @Override
     public void accept(Batch rows) {
@@ -114,7 +125,7 @@ final class RuntimeFilterSinks {
 
     @Override
     public void finish() {
-      builder.finishLane(lane, result::complete);
+      builder.finishLane(lane, publisher);
     }
   }
 }

@@ -203,10 +203,11 @@ final class DistributedQuery {
   private void handleQueryError(TrivetException error) {
     OptimizedPlan revised =
         error.getSqlState() == SqlState.CARDINALITY_VIOLATION
-            ? execution.getPlan().replanner().replanWithoutLateLookups()
+            ? execution.getPlan().replanner().replanWithoutSpeculation()
             : null;
     if (revised != null) {
-      recordReplanning("the key of a late lookup may not be unique");
+      recordReplanning(
+          "a late lookup may have a duplicate key, or deferred joins left too few rows");
       restartWithRevision(revised);
     } else if (error.getSqlState() == SqlState.DATA_CORRUPTED && selector.readmitAllWorkers()) {
       // The intact copy of a corrupt section may be on a worker that this query has avoided.

@@ -36,6 +36,12 @@ public record ColumnEstimate(
       return Math.max(0, overlap) / getLength();
     }
 
+    /** Returns the common part of both ranges, or one value if they are disjoint. */
+    Range intersect(Range other) {
+      double start = Math.max(minimum, other.minimum);
+      return new Range(start, Math.max(start, Math.min(maximum, other.maximum)));
+    }
+
     boolean contains(double value) {
       return value >= minimum && value <= maximum;
     }

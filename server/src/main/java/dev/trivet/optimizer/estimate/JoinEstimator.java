@@ -39,6 +39,7 @@ public final class JoinEstimator {
   private final UniqueKeyJoins uniqueKeys;
   private final Map<Long, Double> rowCounts = new HashMap<>();
   private final JoinCycles cycles;
+  private final KeyRanges keyRanges;
   private final Estimate allColumns;
   private final Selectivity selectivity;
   private final double[] inputFactors;
@@ -74,6 +75,7 @@ public final class JoinEstimator {
     graph.keyClasses().forEach(keyClass -> restrictKeySpaces(keyClass, columns));
     allColumns =
         new Estimate(Estimator.MAX_ROW_COUNT, Estimator.MAX_ROW_COUNT, columns, packedBits);
+    keyRanges = new KeyRanges(graph, allColumns);
     cycles = new JoinCycles(graph, uniqueKeys, allColumns);
     selectivity = new Selectivity(allColumns::getColumn, sampledCounts);
     inputFactors =
@@ -98,6 +100,11 @@ public final class JoinEstimator {
   /** Returns the estimate of the values of {@code expression} in the inputs, before any join. */
   public ColumnEstimate describe(Expression expression) {
     return selectivity.describe(expression);
+  }
+
+  /** Returns the range of {@code column} in the join of {@code mask}, or null if it is unknown. */
+  public ColumnEstimate.@Nullable Range findRange(Column column, long mask) {
+    return keyRanges.findRange(column, mask);
   }
 
   public RowSize estimateSize(long mask, List<Column> columns) {

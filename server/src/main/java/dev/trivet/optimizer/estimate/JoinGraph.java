@@ -109,7 +109,7 @@ public record JoinGraph(
   /**
    * Returns the column of the input {@code inputMask} that is or equals {@code column}, or null.
    */
-  @Nullable Column findEqualColumn(Column column, long inputMask) {
+  public @Nullable Column findEqualColumn(Column column, long inputMask) {
     for (KeyClass keyClass : keyClasses) {
       if (contains(keyClass.mask(), inputMask) && keyClass.members().contains(column)) {
         return findMember(keyClass, inputMask);

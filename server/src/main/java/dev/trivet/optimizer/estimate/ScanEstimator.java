@@ -168,6 +168,36 @@ public final class ScanEstimator {
         : new BatchGatherer(columns.size()).filter(sample, matches, matches.length);
   }
 
+  /**
+   * Returns the other outputs' ranges in the rows that pass the filter and have {@code key} in
+   * {@code keyRange}.
+   */
+  Map<Column, ColumnEstimate.Range> findCorrelatedRanges(
+      Column key, ColumnEstimate.Range keyRange) {
+    Batch rows = getMatchingSampleRows();
+    LongVector keys = (LongVector) rows.getColumn(key.findIndex(columns));
+    int[] matches =
+        IntStream.range(0, rows.rowCount())
+            .filter(row -> !keys.isNull(row) && keyRange.contains((double) keys.values()[row]))
+            .toArray();
+    if (matches.length < MIN_MATCH_COUNT) {
+      return Map.of();
+    }
+    Batch matchingRows = new BatchGatherer(columns.size()).filter(rows, matches, matches.length);
+    Map<Column, ColumnEstimate.Range> ranges = new LinkedHashMap<>();
+    for (Column column : scan.outputs()) {
+      ColumnEstimate.Range stored = requireNonNull(unfiltered.get(column)).range();
+      ColumnEstimate.Range range =
+          stored == null || column.equals(key)
+              ? null
+              : evaluator.findRange(column, stored, matchingRows);
+      if (range != null) {
+        ranges.put(column, range);
+      }
+    }
+    return ranges;
+  }
+
   double countSampledValues(Expression expression) {
     return evaluator.countValues(expression);
   }

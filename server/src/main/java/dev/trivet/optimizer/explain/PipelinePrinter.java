@@ -268,12 +268,20 @@ final class PipelinePrinter {
         scan.filter().equals(Constant.TRUE) ? "" : " where " + describeExpression(scan.filter());
     List<String> sources =
         scan.runtimeFilters().stream()
-            .map(target -> "#" + requireNonNull(filterSources.get(target.id())).id())
+            .map(target -> describeFilter(target.id()))
             .distinct()
             .toList();
     return scan.tableName()
         + filter
         + (sources.isEmpty() ? "" : " filtered by " + String.join(" ", sources));
+  }
+
+  private String describeFilter(int filterId) {
+    Join join = requireNonNull(filterSources.get(filterId));
+    boolean isRange =
+        join.runtimeFilters().stream()
+            .anyMatch(filter -> filter.id() == filterId && filter.rangeOnly());
+    return "#" + join.id() + (isRange ? " (range)" : "");
   }
 
   private String describeRows(int nodeId) {

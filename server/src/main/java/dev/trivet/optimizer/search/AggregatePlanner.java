@@ -51,10 +51,10 @@ final class AggregatePlanner {
   }
 
   /**
-   * Plans the aggregate. Partitioned by one of {@code colocatingKeys}, its output would join a
-   * table locally.
+   * Plans the aggregate. Partitioned by one of {@code keyLists}, its output would need no exchange
+   * for a later operator.
    */
-  Frontier plan(Frontier inputs, List<List<Column>> colocatingKeys) {
+  Frontier plan(Frontier inputs, List<List<Column>> keyLists) {
     for (Candidate candidate : inputs.getCandidates()) {
       if (candidate.distribution().keepsGroupsTogether(aggregate.keys())) {
         results.add(aggregateLocally(candidate));
@@ -79,7 +79,7 @@ final class AggregatePlanner {
                       + countLanes(narrowed);
       if (partial != null) {
         // A step that combines only a hot group does not protect an exchange by fewer keys.
-        addExchanged(partial, isReduced ? colocatingKeys : List.of(), /* isPartial= */ true);
+        addExchanged(partial, isReduced ? keyLists : List.of(), /* isPartial= */ true);
       }
       boolean isCostly =
           partial == null
@@ -87,7 +87,7 @@ final class AggregatePlanner {
               || partial.cost().heldBytes() - narrowed.cost().heldBytes() > getMaxPartialBytes();
       // No statistic excludes that a computed key is NULL, or has one value, in most rows.
       if (partial == null || (isCostly && !hasComputedKey())) {
-        addExchanged(narrowed, colocatingKeys, /* isPartial= */ false);
+        addExchanged(narrowed, keyLists, /* isPartial= */ false);
       }
     }
     return results.trim();
@@ -116,8 +116,7 @@ final class AggregatePlanner {
         /* isPartial= */ true);
   }
 
-  private void addExchanged(
-      Candidate candidate, List<List<Column>> colocatingKeys, boolean isPartial) {
+  private void addExchanged(Candidate candidate, List<List<Column>> keyLists, boolean isPartial) {
     List<Column> keys = aggregate.keys();
     RowSize rows = candidate.size();
     Tasks tasks =
@@ -125,11 +124,11 @@ final class AggregatePlanner {
             ? model.getSingleTask()
             : model.chooseReceivers(rows.getEncodedBytes(), rows.rowCount());
     results.add(addFinalStep(repartition(candidate, keys, tasks, isPartial), isPartial));
-    for (List<Column> colocating : colocatingKeys) {
-      if (keys.containsAll(colocating)) {
+    for (List<Column> sharedKeys : keyLists) {
+      if (keys.containsAll(sharedKeys)) {
         results.add(
             addFinalStep(
-                repartition(candidate, colocating, model.getScanTasks(), isPartial), isPartial));
+                repartition(candidate, sharedKeys, model.getScanTasks(), isPartial), isPartial));
       }
     }
   }

@@ -10,6 +10,7 @@ import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
+import java.util.function.DoubleFunction;
 
 /** The cost and output distribution of one hash join whose inputs are already in place. */
 final class JoinCosts {
@@ -77,28 +78,46 @@ final class JoinCosts {
           locality == Locality.PER_BUCKET ? Locality.PER_TASK : locality);
     }
     Work buildWork = build.getTasks().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
-    Work probeWork =
-        tasks.getCpuWork(getProbeNanos(problem, probe.size(), build.size(), tableBytes));
+    double outputNanos = getOutputNanos(problem, probe.size(), build.size());
+    DoubleFunction<Work> probeWork =
+        passFraction ->
+            tasks.getCpuWork(
+                outputNanos
+                    + getLookupNanos(problem, probe.size().rowCount() * passFraction, tableBytes));
     Cost buildCost =
         locality == Locality.PER_BUCKET
             ? build.cost().addStage(buildWork, memory.heldBytes())
             : build.cost().closePipeline(buildWork, memory.heldBytes());
-    Cost cost = probe.cost().combine(buildCost).addStage(probeWork, 0);
+    Cost cost = probe.cost().combine(buildCost).addStage(probeWork.apply(1), 0);
     boolean globalFilter = false;
     if (locality != Locality.REPLICATED
         && context.usesRuntimeFilters()
         && ColocatedFilter.isAvailable(problem, probe, build)) {
+      double passFraction =
+          problem.estimateMatchFraction(problem.findFilterKeys(probe.sourceIds()));
       cost =
-          filterScan(model, problem, probe, build.size().rowCount() * tableBytes / totalBytes)
+          filterScan(model, passFraction, probe, build.size().rowCount() * tableBytes / totalBytes)
               .combine(buildCost)
-              .addStage(probeWork.multiply(problem.matchFraction()), 0);
-    } else if (locality == Locality.PER_TASK
-        && canUseGlobalFilter(context, problem, probe, build)) {
-      Cost filtered =
-          applyGlobalFilter(model, problem, probe, build.size(), buildCost)
-              .addStage(probeWork.multiply(problem.matchFraction()), 0);
-      globalFilter = filtered.getSeconds() < cost.getSeconds();
-      cost = globalFilter ? filtered : cost;
+              .addStage(probeWork.apply(passFraction), 0);
+    } else if (locality == Locality.PER_TASK) {
+      RangeFilter range =
+          RangeFilter.chooseFilter(
+              context, problem, problem.findFilterKeys(probe.sourceIds()), probe.size().rowCount());
+      if (range != null) {
+        cost =
+            probe
+                .cost()
+                .filterSource(range.passFraction())
+                .combine(buildCost)
+                .addStage(probeWork.apply(range.passFraction()), 0);
+      }
+      if (canUseGlobalFilter(context, problem, probe, build)) {
+        Cost filtered =
+            applyGlobalFilter(model, problem, probe, build.size(), buildCost)
+                .addStage(probeWork.apply(problem.matchFraction()), 0);
+        globalFilter = filtered.getSeconds() < cost.getSeconds();
+        cost = globalFilter ? filtered : cost;
+      }
     }
     if (memory.spills()) {
       cost = addSpill(cost, probe, build, 1 - memory.residentFraction());
@@ -120,8 +139,20 @@ final class JoinCosts {
         probe.sourceIds());
   }
 
-  private static double getProbeNanos(
-      JoinProblem problem, RowSize probe, RowSize build, double tableBytes) {
+  /** Each further match of a probe row is one more access to the table. */
+  private static double getLookupNanos(
+      JoinProblem problem, double probeRowCount, double tableBytes) {
+    double accessCount =
+        problem.keys().isEmpty()
+            ? probeRowCount
+            : Math.max(probeRowCount, problem.outputSize().rowCount());
+    return CpuCosts.getLookupNanos(accessCount, problem.keys().size(), tableBytes);
+  }
+
+  /**
+   * Returns the time to test and emit the matches, which no runtime filter of this join reduces.
+   */
+  private static double getOutputNanos(JoinProblem problem, RowSize probe, RowSize build) {
     double pairCount =
         problem.keys().isEmpty()
             ? probe.rowCount() * build.rowCount()
@@ -137,9 +168,7 @@ final class JoinCosts {
     boolean keepsProbeRows =
         Math.abs(problem.outputSize().rowCount() - probe.rowCount()) < 0.01 * probe.rowCount();
     RowSize copied = keepsProbeRows ? build.withRowCount(probe.rowCount()) : problem.outputSize();
-    return CpuCosts.getLookupNanos(probe.rowCount(), problem.keys().size(), tableBytes)
-        + CpuCosts.getExpressionNanos(pairCount, operationCount)
-        + CpuCosts.getCopyNanos(copied);
+    return CpuCosts.getExpressionNanos(pairCount, operationCount) + CpuCosts.getCopyNanos(copied);
   }
 
   /**
@@ -221,7 +250,7 @@ final class JoinCosts {
                 model
                     .getEveryWorker()
                     .getCpuWork(CpuCosts.getFilterTestNanos(keys.rowCount(), filterBytes)));
-    return filterScan(model, problem, probe, keys.rowCount())
+    return filterScan(model, problem.matchFraction(), probe, keys.rowCount())
         .combine(buildCost.closePipeline(spreadWork, buildCost.heldBytes() + filterBytes));
   }
 
@@ -229,12 +258,12 @@ final class JoinCosts {
    * Returns the cost of {@code probe} when a filter of {@code keyCount} keys tests its scan's rows.
    */
   private static Cost filterScan(
-      CostModel model, JoinProblem problem, Candidate probe, double keyCount) {
+      CostModel model, double passFraction, Candidate probe, double keyCount) {
     double testNanos =
         CpuCosts.getFilterTestNanos(probe.size().rowCount(), FILTER_BYTES_PER_KEY * keyCount);
     return probe
         .cost()
-        .filterSource(problem.matchFraction())
+        .filterSource(passFraction)
         .addFixedWork(model.getScanTasks().getCpuWork(testNanos));
   }
 

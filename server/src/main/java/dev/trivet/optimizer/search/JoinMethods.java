@@ -11,9 +11,6 @@ import java.util.function.Consumer;
 
 /** Offers every way in which the candidates for a join's two inputs can meet. */
 final class JoinMethods {
-  /** Repartitioning by one key of several is even enough with this many values for each task. */
-  private static final double MIN_KEY_VALUES_PER_TASK = 100;
-
   /** A boundary's round trips cost a few percent of this much work. */
   private static final double MIN_PROTECTED_SECONDS = 1;
 
@@ -64,7 +61,10 @@ final class JoinMethods {
         >= PlanTrace.MIN_ERROR_FACTOR * rowCount;
   }
 
-  void offerAll() {
+  /**
+   * A later operator needs no exchange if the rows are partitioned by one of {@code keySubsets}.
+   */
+  void offerAll(List<List<JoinProblem.Key>> keySubsets) {
     boolean hasKeys = !problem.keys().isEmpty();
     if (model.getHashTasks().isSingle() || (!hasKeys && problem.type().tracksRightMatches())) {
       offerRepartitioned(problem.keys(), model.getSingleTask());
@@ -90,7 +90,7 @@ final class JoinMethods {
       }
     }
     if (hasKeys) {
-      offerRepartitioningBoth();
+      offerRepartitioningBoth(keySubsets);
     }
   }
 
@@ -179,7 +179,7 @@ final class JoinMethods {
     }
   }
 
-  private void offerRepartitioningBoth() {
+  private void offerRepartitioningBoth(List<List<JoinProblem.Key>> keySubsets) {
     RowSize probe = probes.getFastest().size();
     RowSize build = builds.getFastest().size();
     Tasks tasks =
@@ -192,14 +192,7 @@ final class JoinMethods {
             <= JoinEstimator.MAX_TRUSTED_FAN_OUT * Math.max(probe.rowCount(), build.rowCount())) {
       offerRepartitioned(problem.keys(), tasks);
     }
-    for (JoinProblem.Key key : problem.keys()) {
-      // A later join or aggregate may need only this key, and then needs no exchange.
-      if (problem.keys().size() > 1
-          && key.probe().estimate().distinctCount()
-              > MIN_KEY_VALUES_PER_TASK * tasks.taskCount() * tasks.taskCount()) {
-        offerRepartitioned(List.of(key), tasks);
-      }
-    }
+    keySubsets.forEach(keys -> offerRepartitioned(keys, tasks));
     offerAroundHotKeys(builds.getFastest(), problem.keys(), tasks);
   }
 

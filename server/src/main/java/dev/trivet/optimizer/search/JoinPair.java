@@ -96,7 +96,7 @@ final class JoinPair {
    * Adds the candidates that build on the right set, or on the left one if {@code swapped}, to the
    * result.
    */
-  void offerCandidates(boolean swapped) {
+  void offerCandidates(boolean swapped, List<List<Column>> outputKeyLists) {
     Frontier leftFrontier = addComputedKeys(left, computedLeftKeys);
     Frontier rightFrontier = addComputedKeys(right, computedRightKeys);
     JoinProblem problem = createProblem(swapped);
@@ -106,7 +106,7 @@ final class JoinPair {
             swapped ? rightFrontier : leftFrontier,
             swapped ? leftFrontier : rightFrontier,
             this::addResult)
-        .offerAll();
+        .offerAll(new SharedKeys(context).findKeySubsets(problem, outputKeyLists));
   }
 
   private void addResult(Candidate joined) {

@@ -43,6 +43,29 @@ record JoinProblem(
     BUILD
   }
 
+  /**
+   * Returns the indexes of the keys that a runtime filter can test on the columns {@code
+   * sourceIds}.
+   */
+  List<Integer> findFilterKeys(BitSet sourceIds) {
+    List<Integer> indexes = new ArrayList<>(keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      if (!keys.get(index).nullSafe() && keys.get(index).probe().equalIds().intersects(sourceIds)) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
+  /** Returns the part of the probe rows that have a match on the keys at {@code keyIndexes}. */
+  double estimateMatchFraction(List<Integer> keyIndexes) {
+    return keyIndexes.size() == keys.size()
+        ? matchFraction
+        : keyIndexes.stream()
+            .mapToDouble(index -> keys.get(index).matchFraction())
+            .reduce(1, (first, second) -> first * second);
+  }
+
   JoinProblem withOutput(RowSize newOutputSize, double newMatchFraction) {
     return new JoinProblem(
         type,

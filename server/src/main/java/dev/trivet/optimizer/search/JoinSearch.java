@@ -37,8 +37,11 @@ final class JoinSearch {
   private final JoinGraph graph;
   private final JoinColumns columns;
   private final JoinConnectivity connectivity;
+  private final List<List<Column>> outputKeyLists;
 
-  JoinSearch(SearchContext context, JoinEstimator estimator) {
+  /** Later operators can use a partitioning by one of {@code outputKeyLists}. */
+  JoinSearch(SearchContext context, JoinEstimator estimator, List<List<Column>> outputKeyLists) {
+    this.outputKeyLists = outputKeyLists;
     this.context = context;
     this.estimator = estimator;
     strategy = context.settings().strategy();
@@ -104,12 +107,12 @@ final class JoinSearch {
     JoinPair pair = new JoinPair(context, estimator, columns, left, right, result);
     boolean canBuildLeft = pair.canSwap() && permitsSides(right, left);
     if (canBuildLeft) {
-      pair.offerCandidates(true);
+      pair.offerCandidates(true, outputKeyLists);
     }
     if (!canBuildLeft
         || permitsSides(left, right)
         || (graph.findDependentJoin(right.mask()) != null && allowsBushyShapes())) {
-      pair.offerCandidates(false);
+      pair.offerCandidates(false, outputKeyLists);
     }
   }
 

@@ -33,8 +33,8 @@ final class KeyTracer {
   /** A scan column, and whether rows change tasks between the scan and the join. */
   record Origin(Scan scan, Column column, boolean crossesExchange) {}
 
-  /** A join whose build side has every value of a column in its key at {@code keyIndex}. */
-  record Restriction(Join join, int keyIndex) {}
+  /** A join whose build side has every value of a column in {@code buildColumn}. */
+  record Restriction(Join join, Column buildColumn) {}
 
   /**
    * What lies between a node and the join: an exchange, and an operator that can raise an error.
@@ -75,11 +75,18 @@ final class KeyTracer {
       JoinKey key = join.keys().get(index);
       if (!key.nullSafe() && (column.equals(key.left()) || column.equals(key.right()))) {
         return PlanNodes.concat(
-            List.of(new Restriction(join, index)), findRestrictions(join.left(), key.left()));
+            List.of(new Restriction(join, key.right())), findRestrictions(join.left(), key.left()));
       }
     }
-    return findRestrictions(
-        join.left().outputs().contains(column) ? join.left() : join.right(), column);
+    if (join.left().outputs().contains(column)) {
+      return findRestrictions(join.left(), column);
+    }
+    // Each worker has all values of a replicated table's payload, such as the weeks of a calendar.
+    return PlanNodes.concat(
+        join.isReplicated() && !join.keys().isEmpty()
+            ? List.of(new Restriction(join, column))
+            : List.of(),
+        findRestrictions(join.right(), column));
   }
 
   private static Expression findDefinition(Project project, Column output) {

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +48,6 @@ public final class LateMaterialization {
   private static final double MIN_SAVED_BITS = 24;
   private static final double MIN_ROWS_PER_CANDIDATE = 10;
 
-  /** No id of the binder's is negative. */
-  private static final int CANDIDATES_ID = -1;
-
   private final Estimator estimator;
   private final ColumnAllocator allocator;
   private final Sort sort;
@@ -61,7 +59,7 @@ public final class LateMaterialization {
   /** The columns of {@code scan} that are fetched by {@code key} after the top-N filter. */
   private record Lookup(Scan scan, Column key, List<Column> columns) {}
 
-  private LateMaterialization(Estimator estimator, ColumnAllocator allocator, Sort sort) {
+  LateMaterialization(Estimator estimator, ColumnAllocator allocator, Sort sort) {
     this.estimator = estimator;
     this.allocator = allocator;
     this.sort = sort;
@@ -103,20 +101,35 @@ public final class LateMaterialization {
   private @Nullable PlanNode propose() {
     int limit = (int) (sort.offset() + sort.limit());
     long early = findEarlyInputs();
+    if ((findLookups(early).isEmpty() && early == graph.getFullMask())
+        || !hasEnoughRows(early, limit)) {
+      return null;
+    }
+    return PlanNodes.replaceInput(
+        sort, joinCandidates(early, rows -> new TopFilter(rows, sort.keys().getFirst(), limit)));
+  }
+
+  boolean hasEnoughRows(long early, int candidateCount) {
+    return joins.estimateRowCount(early) >= MIN_ROWS_PER_CANDIDATE * candidateCount;
+  }
+
+  private List<Lookup> findLookups(long early) {
     Set<Column> lateColumns =
         PlanNodes.findColumns(
             PlanNodes.concat(graph.outputExpressions(), graph.findSharedColumns(early)));
     lateColumns.removeAll(
         PlanNodes.findColumns(List.of(Expressions.substitute(firstKey, definitions))));
-    List<Lookup> lookups =
-        graph.getNodes(early).stream()
-            .map(node -> findLookup(node, lateColumns))
-            .filter(Objects::nonNull)
-            .toList();
-    if ((lookups.isEmpty() && early == graph.getFullMask())
-        || joins.estimateRowCount(early) < MIN_ROWS_PER_CANDIDATE * limit) {
-      return null;
-    }
+    return graph.getNodes(early).stream()
+        .map(node -> findLookup(node, lateColumns))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /**
+   * Joins the {@code early} inputs, and the others to the rows that {@code selector} keeps. The
+   * result has the sort's outputs.
+   */
+  PlanNode joinCandidates(long early, UnaryOperator<PlanNode> selector) {
     Map<Column, Expression> lateDefinitions = new HashMap<>(definitions);
     lateDefinitions.remove(firstKey);
     Set<Column> needed =
@@ -127,17 +140,16 @@ public final class LateMaterialization {
     needed.removeIf(
         column -> !column.equals(firstKey) && !JoinGraph.contains(early, graph.getMask(column)));
     needed.addAll(graph.findSharedColumns(early));
-    PlanNode rows = fetchColumns(early, List.copyOf(needed), lookups, limit);
+    PlanNode rows = fetchColumns(early, List.copyOf(needed), selector);
     PlanNode joined = JoinTrees.joinInputs(graph, rows, early, graph.getFullMask() & ~early);
-    return PlanNodes.replaceInput(
-        sort, PlanNodes.defineColumns(joined, sort.input().outputs(), lateDefinitions));
+    return PlanNodes.defineColumns(joined, sort.outputs(), lateDefinitions);
   }
 
   /**
    * Leaves out the LEFT joins that nothing but the result reads: they drop no row, so they can come
    * last.
    */
-  private long findEarlyInputs() {
+  long findEarlyInputs() {
     long early = graph.getFullMask();
     long firstKeyMask =
         graph.getMask(Expressions.findColumns(Expressions.substitute(firstKey, definitions)));
@@ -162,7 +174,9 @@ public final class LateMaterialization {
    * Returns {@code columns} of those rows of the {@code early} inputs' join that can be among the
    * first.
    */
-  private PlanNode fetchColumns(long early, List<Column> columns, List<Lookup> lookups, int limit) {
+  private PlanNode fetchColumns(
+      long early, List<Column> columns, UnaryOperator<PlanNode> selector) {
+    List<Lookup> lookups = findLookups(early);
     Set<Column> carried = new LinkedHashSet<>(columns);
     for (Lookup lookup : lookups) {
       lookup.columns().forEach(carried::remove);
@@ -171,8 +185,9 @@ public final class LateMaterialization {
     PlanNode joined =
         PlanNodes.defineColumns(
             JoinTrees.joinInputs(graph, null, 0, early), List.copyOf(carried), definitions);
-    PlanNode candidates = new TopFilter(joined, sort.keys().getFirst(), limit);
-    PlanNode plan = lookups.isEmpty() ? candidates : new Shared(CANDIDATES_ID, candidates);
+    Shared candidates = PlanNodes.createShared(selector.apply(joined), allocator);
+    // As a build side of the later joins, the candidates would get no top threshold.
+    PlanNode plan = candidates;
     Map<Column, Column> fetched = new HashMap<>();
     for (Lookup lookup : lookups) {
       plan = addLookup(plan, candidates, lookup, fetched);
@@ -214,7 +229,7 @@ public final class LateMaterialization {
    * Scans the table again for the candidates' keys, and adds the new columns to {@code fetched}.
    */
   private PlanNode addLookup(
-      PlanNode plan, PlanNode candidates, Lookup lookup, Map<Column, Column> fetched) {
+      PlanNode plan, Shared candidates, Lookup lookup, Map<Column, Column> fetched) {
     Scan scan = lookup.scan();
     Map<Column, Column> copies =
         copyColumns(scan.columns().stream().map(ScanColumn::column).toList());
@@ -242,8 +257,9 @@ public final class LateMaterialization {
     Map<Column, Column> renames = copyColumns(candidates.outputs());
     PlanNode keys =
         new Shared(
-            CANDIDATES_ID,
-            new Project(candidates, List.copyOf(renames.values()), List.copyOf(renames.keySet())));
+            candidates.id(),
+            new Project(
+                candidates.input(), List.copyOf(renames.values()), List.copyOf(renames.keySet())));
     Expression isCandidate =
         Predicates.createEquality(tableKey, requireNonNull(renames.get(lookup.key())));
     PlanNode rows = PlanNodes.createJoin(JoinType.SEMI, table, keys, isCandidate, outputs, null);

@@ -2,6 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.execution.join.KeyFilter;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
@@ -54,7 +55,8 @@ final class PageSkipping {
         if (key.left() instanceof Column column
             && graph.getMask(column) == scanMask
             && !key.nullSafe()
-            && (rowCount <= context.model().getMaxFilterKeyCount()
+            && (context.settings().allows(Optimization.RANGE_FILTERS)
+                || rowCount <= context.model().getMaxFilterKeyCount()
                 || distributionKeys.contains(column))) {
           fraction =
               Math.min(

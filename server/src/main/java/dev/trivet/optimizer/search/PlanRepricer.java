@@ -84,11 +84,18 @@ final class PlanRepricer {
     boolean isReplicated =
         join.build().step() instanceof Step.Transfer transfer
             && transfer.routing() instanceof Routing.Broadcast;
+    boolean hasFilter =
+        join.globalFilter()
+            || ColocatedFilter.isAvailable(problem, join.probe(), join.build())
+            || RangeFilter.chooseFilter(
+                    context,
+                    problem,
+                    problem.findFilterKeys(join.probe().sourceIds()),
+                    join.probe().size().rowCount())
+                != null;
     Candidate repriced =
         JoinCosts.createJoin(
-            join.globalFilter() || ColocatedFilter.isAvailable(problem, join.probe(), join.build())
-                ? context
-                : contextWithoutFilters,
+            hasFilter ? context : contextWithoutFilters,
             problem.withOutput(
                 scaleRows(problem.outputSize(), outputRatio),
                 Math.min(1, problem.matchFraction() * outputRatio / probeRatio)),

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** Finds the candidates for each node of a logical plan, bottom up. */
 final class RelationPlanner {
@@ -45,6 +46,7 @@ final class RelationPlanner {
   private final CostModel model;
   private final ScanPlanner scans;
   private final SortPlanner sorts;
+  private final SharedKeys sharedKeys;
   private final PlanBuilder builder;
 
   /** Eager aggregation plans the same join inputs again. */
@@ -61,34 +63,36 @@ final class RelationPlanner {
     model = context.model();
     scans = new ScanPlanner(context);
     sorts = new SortPlanner(context);
+    sharedKeys = new SharedKeys(context);
   }
 
   Frontier plan(PlanNode node) {
     return plan(node, List.of());
   }
 
-  private Frontier plan(PlanNode node, List<List<Column>> colocatingKeys) {
+  /** Later operators can use a partitioning by one of {@code keyLists}: see {@link SharedKeys}. */
+  private Frontier plan(PlanNode node, List<List<Column>> keyLists) {
     Map<List<List<Column>>, Frontier> planned =
         frontiers.computeIfAbsent(node, _ -> new HashMap<>());
-    return planned.computeIfAbsent(colocatingKeys, _ -> findCandidates(node, colocatingKeys));
+    return planned.computeIfAbsent(keyLists, _ -> findCandidates(node, keyLists));
   }
 
-  private Frontier findCandidates(PlanNode node, List<List<Column>> colocatingKeys) {
+  private Frontier findCandidates(PlanNode node, List<List<Column>> keyLists) {
     if (JoinGraph.isRoot(node)) {
-      return planJoins(node);
+      return planJoins(node, keyLists);
     }
     return switch (node) {
       case Scan scan -> createFrontier(scans.planScan(scan, 1));
       case Values values -> createFrontier(planValues(values));
-      case Filter filter -> planFilter(filter, plan(filter.input(), colocatingKeys));
+      case Filter filter -> planFilter(filter, plan(filter.input(), keyLists));
       case Project project ->
           planProjections(
               project,
               List.of(project.expressions()),
-              plan(project.input(), mapToInput(project, project.expressions(), colocatingKeys)));
+              plan(project.input(), mapToInput(project, project.expressions(), keyLists)));
       case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
-      case Aggregate aggregate -> planAggregate(aggregate, colocatingKeys);
-      case Window window -> planWindow(window, colocatingKeys);
+      case Aggregate aggregate -> planAggregate(aggregate, keyLists);
+      case Window window -> planWindow(window, keyLists);
       case Sort sort -> plan(sort.input()).map(candidate -> sorts.planInnerSort(sort, candidate));
       case TopFilter top -> plan(top.input()).map(candidate -> sorts.planTopFilter(top, candidate));
       case Union union ->
@@ -96,7 +100,7 @@ final class RelationPlanner {
                   context,
                   union,
                   union.children().stream()
-                      .map(child -> plan(child, mapToInput(union, child.outputs(), colocatingKeys)))
+                      .map(child -> plan(child, mapToInput(union, child.outputs(), keyLists)))
                       .toList())
               .plan();
       case Shared shared -> createFrontier(planShared(shared));
@@ -106,9 +110,10 @@ final class RelationPlanner {
     };
   }
 
-  private Frontier planJoins(PlanNode root) {
+  private Frontier planJoins(PlanNode root, List<List<Column>> keyLists) {
     JoinEstimator joins = estimator.getJoinEstimator(root);
     JoinGraph graph = joins.getGraph();
+    List<List<Column>> outputKeyLists = mapToInput(root, graph.outputExpressions(), keyLists);
     List<Frontier> inputs = new ArrayList<>();
     for (int index = 0; index < graph.inputs().size(); index++) {
       PlanNode input = graph.inputs().get(index).node();
@@ -118,9 +123,9 @@ final class RelationPlanner {
                   scans.planScan(
                       scan,
                       new PageSkipping(context, scan, joins).estimateReadFraction(1L << index)))
-              : plan(input, scans.findColocatingKeys(graph, index)));
+              : plan(input, findInputKeyLists(joins, index, outputKeyLists)));
     }
-    JoinSet joined = new JoinSearch(context, joins).search(inputs);
+    JoinSet joined = new JoinSearch(context, joins, outputKeyLists).search(inputs);
     return addProjections(
         joined.frontier(),
         root,
@@ -128,17 +133,40 @@ final class RelationPlanner {
         node -> PlanNodes.createProject(node, root.outputs(), graph.outputExpressions()));
   }
 
-  private Frontier planAggregate(Aggregate aggregate, List<List<Column>> colocatingKeys) {
-    Frontier frontier =
-        new AggregatePlanner(context, aggregate).plan(plan(aggregate.input()), colocatingKeys);
+  private List<List<Column>> findInputKeyLists(
+      JoinEstimator joins, int index, List<List<Column>> outputKeyLists) {
+    JoinGraph graph = joins.getGraph();
+    PlanNode input = graph.inputs().get(index).node();
+    List<List<Column>> laterLists =
+        sharedKeys.mapLists(
+            PlanNodes.concat(sharedKeys.findLaterJoinKeys(joins, 1L << index), outputKeyLists),
+            input,
+            key -> graph.findEqualColumn(key, 1L << index));
+    return Stream.concat(
+            scans.findColocatingKeys(graph, index).stream(),
+            laterLists.stream().filter(keys -> sharedKeys.canPartition(input, keys)))
+        .distinct()
+        .toList();
+  }
+
+  private Frontier planAggregate(Aggregate aggregate, List<List<Column>> keyLists) {
+    PlanNode input = aggregate.input();
+    List<List<Column>> commonKeys = sharedKeys.intersectLists(keyLists, input, aggregate.keys());
+    Frontier inputs =
+        plan(
+            input,
+            sharedKeys.canPartition(input, aggregate.keys())
+                ? addKeyList(commonKeys, aggregate.keys())
+                : commonKeys);
+    Frontier frontier = new AggregatePlanner(context, aggregate).plan(inputs, commonKeys);
     if (!eagerAggregates.contains(aggregate)) {
       for (EagerAggregation.Proposal proposal : EagerAggregation.propose(context, aggregate)) {
         eagerAggregates.addAll(proposal.aggregates());
-        plan(proposal.root(), colocatingKeys).getCandidates().forEach(frontier::add);
+        plan(proposal.root(), keyLists).getCandidates().forEach(frontier::add);
       }
       PlanNode byWords = WideKeys.proposePlan(aggregate, context.allocator());
       if (byWords != null) {
-        plan(byWords, colocatingKeys).getCandidates().forEach(frontier::add);
+        plan(byWords, keyLists).getCandidates().forEach(frontier::add);
       }
     }
     return frontier.trim();
@@ -148,15 +176,10 @@ final class RelationPlanner {
    * One exchange serves an aggregate and several windows if it uses the keys that they have in
    * common.
    */
-  private Frontier planWindow(Window window, List<List<Column>> colocatingKeys) {
+  private Frontier planWindow(Window window, List<List<Column>> keyLists) {
     List<Column> keys = window.partitionKeys();
-    List<List<Column>> commonKeys = colocatingKeys.stream().filter(keys::containsAll).toList();
-    Frontier inputs =
-        plan(
-            window.input(),
-            keys.isEmpty() || commonKeys.contains(keys)
-                ? commonKeys
-                : PlanNodes.concat(commonKeys, List.of(keys)));
+    List<List<Column>> commonKeys = sharedKeys.intersectLists(keyLists, window.input(), keys);
+    Frontier inputs = plan(window.input(), addKeyList(commonKeys, keys));
     Frontier results = inputs.map(input -> sorts.planWindow(window, input, keys));
     commonKeys.forEach(
         common -> results.add(sorts.planWindow(window, inputs.getFastest(), common)));
@@ -205,11 +228,19 @@ final class RelationPlanner {
                 CpuCosts.getExpressionNanos(input.size().rowCount(), operationCount)));
   }
 
-  private static List<List<Column>> mapToInput(
+  private static List<List<Column>> addKeyList(List<List<Column>> keyLists, List<Column> keys) {
+    return keys.isEmpty() || keyLists.contains(keys)
+        ? keyLists
+        : PlanNodes.concat(keyLists, List.of(keys));
+  }
+
+  /** Replaces each output of {@code node} in {@code keyLists} with the column that it copies. */
+  private List<List<Column>> mapToInput(
       PlanNode node, List<? extends Expression> values, List<List<Column>> keyLists) {
     Map<Column, Expression> definitions = PlanNodes.mapByIndex(node.outputs(), values);
-    return keyLists.stream()
-        .filter(keys -> keys.stream().allMatch(key -> definitions.get(key) instanceof Column))
+    return sharedKeys
+        .mapLists(keyLists, node, key -> definitions.get(key) instanceof Column ? key : null)
+        .stream()
         .map(
             keys ->
                 keys.stream()

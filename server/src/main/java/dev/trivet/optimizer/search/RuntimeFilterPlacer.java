@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * Attaches the keys of selective build sides to scans of the same fragment: to those on the join's
@@ -40,6 +41,10 @@ final class RuntimeFilterPlacer {
   private final Map<Integer, List<RuntimeFilter>> filters = new HashMap<>();
   private final Map<Integer, Join> sources = new HashMap<>();
   private final IdentityHashMap<Scan, List<RuntimeFilter.Target>> targets = new IdentityHashMap<>();
+  private final IdentityHashMap<Scan, List<ScanReduction>> scanReductions = new IdentityHashMap<>();
+
+  /** A filter on {@code columns} of a scan. */
+  private record ScanReduction(List<Column> columns, double passFraction) {}
 
   RuntimeFilterPlacer(SearchContext context, Map<Integer, Step.HashJoin> steps) {
     this.context = context;
@@ -93,13 +98,49 @@ final class RuntimeFilterPlacer {
   private void offerTarget(
       Join join, List<Integer> keyIndexes, Scan scan, List<Column> columns, boolean isRemote) {
     Step.HashJoin step = requireNonNull(steps.get(join.id()));
-    double matchFraction = estimateMatchFraction(step.problem(), keyIndexes);
+    double matchFraction =
+        step.problem().estimateMatchFraction(keyIndexes) * estimateBuildFraction(join, keyIndexes);
     boolean global =
         isRemote && !join.isReplicated() && !isColocated(step, keyIndexes, scan, columns);
+    List<Column> keys = keyIndexes.stream().map(index -> join.keys().get(index).right()).toList();
     if (matchFraction <= MAX_MATCH_FRACTION
         && (!global || step.globalFilter() || repaysBroadcast(step, scan, matchFraction))) {
-      addTarget(join, keyIndexes, global, scan, columns);
+      addTarget(
+          join, id -> new RuntimeFilter(id, keys, global, /* rangeOnly= */ false), scan, columns);
+      scanReductions
+          .computeIfAbsent(scan, _ -> new ArrayList<>())
+          .add(new ScanReduction(columns, matchFraction));
+    } else if (global && !step.perBucket()) {
+      RangeFilter range =
+          RangeFilter.chooseFilter(
+              context, step.problem(), keyIndexes, context.estimator().estimate(scan).rowCount());
+      if (range != null) {
+        int index = keyIndexes.indexOf(range.keyIndex());
+        addTarget(
+            join,
+            id -> new RuntimeFilter(id, List.of(keys.get(index)), global, /* rangeOnly= */ true),
+            scan,
+            List.of(columns.get(index)));
+      }
     }
+  }
+
+  /**
+   * Returns the part of a replicated table that the filters of later joins leave, as a category's
+   * filter does of the products. A filter on the join's own keys reaches the probe side directly.
+   */
+  private double estimateBuildFraction(Join join, List<Integer> keyIndexes) {
+    if (!join.isReplicated()
+        || keyIndexes.size() < join.keys().size()
+        || !(Plans.listProbePath(join.right()).getLast() instanceof Scan scan)) {
+      return 1;
+    }
+    List<Column> keys = join.keys().stream().map(JoinKey::right).toList();
+    return scanReductions.getOrDefault(scan, List.of()).stream()
+        .filter(reduction -> !keys.containsAll(reduction.columns()))
+        .mapToDouble(ScanReduction::passFraction)
+        .min()
+        .orElse(1);
   }
 
   /**
@@ -140,14 +181,35 @@ final class RuntimeFilterPlacer {
     for (KeyTracer.Restriction restriction : KeyTracer.findRestrictions(join.left(), key.left())) {
       for (KeyTracer.Origin origin : KeyTracer.findOrigins(join.right(), key.right())) {
         if (!waitsFor(restriction.join(), origin.scan(), new HashSet<>())) {
-          offerTarget(
-              restriction.join(),
-              List.of(restriction.keyIndex()),
-              origin.scan(),
-              List.of(origin.column()),
-              true);
+          offerRestriction(restriction, origin);
         }
       }
+    }
+  }
+
+  private void offerRestriction(KeyTracer.Restriction restriction, KeyTracer.Origin origin) {
+    Join source = restriction.join();
+    Column column = restriction.buildColumn();
+    int keyIndex = source.keys().stream().map(JoinKey::right).toList().indexOf(column);
+    if (keyIndex >= 0) {
+      offerTarget(source, List.of(keyIndex), origin.scan(), List.of(origin.column()), true);
+      return;
+    }
+    Step.HashJoin step = requireNonNull(steps.get(source.id()));
+    double matchFraction =
+        step.problem().estimator().describe(column).distinctCount()
+            / context
+                .estimator()
+                .estimate(origin.scan())
+                .getColumn(origin.column())
+                .distinctCount();
+    if (matchFraction <= MAX_MATCH_FRACTION
+        && repaysBroadcast(step, origin.scan(), matchFraction)) {
+      addTarget(
+          source,
+          id -> new RuntimeFilter(id, List.of(column), /* global= */ false, /* rangeOnly= */ false),
+          origin.scan(),
+          List.of(origin.column()));
     }
   }
 
@@ -170,30 +232,20 @@ final class RuntimeFilterPlacer {
     return false;
   }
 
-  private static double estimateMatchFraction(JoinProblem problem, List<Integer> keyIndexes) {
-    return keyIndexes.size() == problem.keys().size()
-        ? problem.matchFraction()
-        : keyIndexes.stream()
-            .mapToDouble(index -> problem.keys().get(index).matchFraction())
-            .reduce(1, (first, second) -> first * second);
-  }
-
+  /** {@code factory} creates the filter with a given id. Targets share an equal filter. */
   private void addTarget(
-      Join join, List<Integer> keyIndexes, boolean global, Scan scan, List<Column> columns) {
+      Join join, IntFunction<RuntimeFilter> factory, Scan scan, List<Column> columns) {
     List<RuntimeFilter> joinFilters = filters.computeIfAbsent(join.id(), _ -> new ArrayList<>());
     RuntimeFilter filter =
         joinFilters.stream()
-            .filter(
-                existing -> existing.keyIndexes().equals(keyIndexes) && existing.global() == global)
+            .filter(existing -> existing.equals(factory.apply(existing.id())))
             .findFirst()
             .orElse(null);
     if (filter == null) {
       if (joinFilters.size() == MAX_FILTERS_PER_JOIN) {
         return;
       }
-      filter =
-          new RuntimeFilter(
-              join.id() * MAX_FILTERS_PER_JOIN + joinFilters.size(), keyIndexes, global);
+      filter = factory.apply(join.id() * MAX_FILTERS_PER_JOIN + joinFilters.size());
       joinFilters.add(filter);
       sources.put(filter.id(), join);
     }

@@ -19,34 +19,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Builds the expressions and calls that the rewrites of this package add. */
-final class Terms {
+/** Builds the expressions and calls that rewrites with windows add. */
+public final class Terms {
   private static final Bound FIRST_ROW = new Bound(BoundKind.UNBOUNDED_PRECEDING, null);
   private static final Bound CURRENT_ROW = new Bound(BoundKind.CURRENT_ROW, null);
 
-  static final Frame ALL_ROWS =
+  public static final Frame ALL_ROWS =
       new Frame(FrameUnit.ROWS, FIRST_ROW, new Bound(BoundKind.UNBOUNDED_FOLLOWING, null));
   static final Frame PRECEDING_ROWS =
       new Frame(FrameUnit.ROWS, FIRST_ROW, new Bound(BoundKind.PRECEDING, createBigint(1)));
   static final Frame UP_TO_ROW = new Frame(FrameUnit.ROWS, FIRST_ROW, CURRENT_ROW);
-  static final Frame UP_TO_PEERS = new Frame(FrameUnit.RANGE, FIRST_ROW, CURRENT_ROW);
+  public static final Frame UP_TO_PEERS = new Frame(FrameUnit.RANGE, FIRST_ROW, CURRENT_ROW);
 
   private Terms() {}
 
-  static Expression applyFunction(String name, Expression... arguments) {
+  public static Expression applyFunction(String name, Expression... arguments) {
     return Functions.resolve(name, List.of(arguments));
   }
 
-  static Constant createBigint(long value) {
+  public static Constant createBigint(long value) {
     return Constant.ofLong(DataType.BIGINT, value);
   }
 
-  static Expression createChoice(Expression condition, Expression result, Expression otherwise) {
+  public static Expression createChoice(
+      Expression condition, Expression result, Expression otherwise) {
     return new Case(List.of(condition), List.of(result), otherwise);
   }
 
   /** Returns {@code input} with the further columns of {@code definitions}. */
-  static PlanNode appendColumns(PlanNode input, Map<Column, Expression> definitions) {
+  public static PlanNode appendColumns(PlanNode input, Map<Column, Expression> definitions) {
     return PlanNodes.defineColumns(
         input, PlanNodes.concat(input.outputs(), definitions.keySet()), definitions);
   }

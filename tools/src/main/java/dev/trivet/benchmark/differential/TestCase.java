@@ -40,9 +40,10 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
     String forced =
         switch (Math.floorMod(settings.hashCode(), 5)) {
           case 0 ->
-              "replanning, replication, semi_join_reduction, late_lookups, partition_splitting";
-          case 1 -> "replanning, cte_inlining, eager_aggregation, semi_join_reduction";
-          case 2 -> "checkpoints";
+              "replanning, replication, semi_join_reduction, late_lookups, partition_splitting, range_filters";
+          case 1 ->
+              "replanning, cte_inlining, eager_aggregation, semi_join_reduction, deferred_joins";
+          case 2 -> "checkpoints, partition_reuse, range_filters";
           case 3 -> settings.hashCode() % 2 == 0 ? "remote_lookups" : "remote_lookups, checkpoints";
           default -> "";
         };
