@@ -10,7 +10,11 @@ public final class Link {
   /** The limit of the kernel's automatic size. */
   static final int MAX_SOCKET_BUFFER_BYTES = 4 << 20;
 
-  private static final int MIN_SOCKET_BUFFER_BYTES = 32 << 10;
+  /**
+   * Linux doubles this, to two segments on loopback. With room for only one, the sender waits for
+   * the receiver's delayed acknowledgment.
+   */
+  private static final int MIN_SOCKET_BUFFER_BYTES = 64 << 10;
 
   /** The sockets keep the link busy for this long while their event loops wait for a core. */
   private static final double SOCKET_BUFFER_SECONDS = 0.01;
