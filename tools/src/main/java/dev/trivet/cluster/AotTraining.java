@@ -13,8 +13,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Creates an {@link AotCache}: runs training.sql on a temporary cluster, and records one worker.
@@ -29,6 +31,21 @@ final class AotTraining {
           List.of(
               new Profile.WorkerGroup(
                   9, 2, new Throttles(40_000_000, 4_000, 80_000_000, true), 64_000_000)));
+
+  /**
+   * The script is short, so with the default thresholds the code that runs for each query would be
+   * recorded as interpreted, and the code that runs for each batch as not optimized.
+   */
+  private static final List<String> RECORDING_OPTIONS =
+      List.of(
+          "-XX:AOTMode=record",
+          "-XX:Tier0InvokeNotifyFreqLog=2",
+          "-XX:Tier3InvocationThreshold=12",
+          "-XX:Tier3MinInvocationThreshold=8",
+          "-XX:Tier3CompileThreshold=200",
+          "-XX:Tier3InvokeNotifyFreqLog=7",
+          "-XX:Tier4InvocationThreshold=1000",
+          "-XX:Tier4MinInvocationThreshold=100");
 
   private static final String RECORDED_NODE_ID = "worker-0";
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(3);
@@ -90,7 +107,7 @@ final class AotTraining {
         new LocalCluster(directory),
         nodeId ->
             nodeId.equals(RECORDED_NODE_ID)
-                ? List.of("-XX:AOTMode=record", recordingOption)
+                ? Stream.concat(RECORDING_OPTIONS.stream(), Stream.of(recordingOption)).toList()
                 : List.of());
   }
 
@@ -106,7 +123,9 @@ final class AotTraining {
   }
 
   /** Runs a JVM with the class path and options of {@code worker}, and waits for its success. */
-  private static void runJvm(ClusterNode worker, List<String> options) throws IOException {
+  private static void runJvm(ClusterNode worker, List<String> extraOptions) throws IOException {
+    List<String> options = new ArrayList<>(JavaCommand.createSharedHostOptions(worker.directory()));
+    options.addAll(extraOptions);
     Process process =
         new ProcessBuilder(JavaCommand.create(worker.getConfigFile(), options))
             .directory(worker.directory().toFile())
