@@ -63,6 +63,18 @@ each query, three more passes gave these CPU-seconds. The later build also had o
 | Before | 3.35, 3.34, 3.18 | 19.3, 19.4, 18.2 |
 | Packed pages | 2.63, 2.55, 2.28 | 17.8, 17.6, 16.9 |
 
+They gain less because opening a scan for each bucket now takes nearly as long as reading it (42 samples against 51).
+That profile is flat: filter compilation, streams and index parsing, all in code that rarely runs.
+
+With 10 MB for each of those workers, four aggregates over 73 MB of columns read 11.4 MB in each pass, against 11.2 MB
+before; a cached chunk's overhead has grown. With the cache off, six of the 12 queries read the same bytes, and their scans
+took 1.29 to 1.44 CPU-seconds, against 1.34 to 1.44.
+
+A worse run: with the cache on, those six read 46 to 49 MB in a pass, against 3 to 5 MB before. In two repetitions, q09
+changed after a few passes to a plan that replicates `lots`, and the reads rose to 49 and 21 MB. One of these builds had
+packed pages as its only change. The likely trigger is the planner's measured CPU speed. It does not price the cached
+bytes that a plan evicts.
+
 ## What failed
 
 - Expanding short runs with eight unconditional stores took 0.90 ns a row, against 0.46 for the prefix sum.
@@ -70,4 +82,4 @@ each query, three more passes gave these CPU-seconds. The later build also had o
   and then gathering took 0.59 without it. That did not justify a second interface.
 - q05 and q09 had been two to three times slower with a warm cache on 240 workers, in the random layout. On 24 workers with
   the same data and memory each, the earlier code did not show it: in three alternating pairs they took 13.3 to 15.7
-  CPU-seconds with the cache, and 17.3 to 23.0 without. The cause is still unknown.
+  CPU-seconds with the cache, and 17.3 to 23.0 without. The cause is still unknown; a change of plan as above may explain it.
