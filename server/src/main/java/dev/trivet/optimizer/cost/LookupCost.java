@@ -13,7 +13,7 @@ import dev.trivet.optimizer.estimate.RowSize;
  */
 public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
   /** Routing a key, sorting, encoding and decoding it, and finding its reply. */
-  private static final double KEY_NANOS = 28;
+  private static final double KEY_NANOS = 14;
 
   private static final double MAX_POOL_FRACTION = 1.0 / 6;
 
@@ -59,7 +59,8 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
         new RowSize(rowCount, rows.payloads.columnCount(), rows.payloads.packedBits() + 1, 0, 0);
 
     double transferNanos = CpuCosts.getTransferNanos(requests) + CpuCosts.getTransferNanos(replies);
-    double senderNanos = rowCount * KEY_NANOS + 2 * CpuCosts.getCopyNanos(rows.pending);
+    // A window exceeds the processor's cache, so holding a row costs as much as sending it.
+    double senderNanos = rowCount * KEY_NANOS + 2 * CpuCosts.getTransferNanos(rows.pending);
     double roundNanos = senders.taskCount() * workerRequestCount * CpuCosts.MESSAGE_NANOS;
     Work roundWork = senders.getCpuWork(roundNanos).add(owners.getCpuWork(roundNanos));
     double linkSeconds =
