@@ -130,12 +130,18 @@ class CoordinatorFailureTest extends ClusterFixture {
   @Test
   void commitThatMayStillApplyIsReportedAsUnknown() {
     Catalog catalog = cluster.getCoordinator(firstFollowerId).getCatalog();
+    // The first encoding of a type can outlast the election timeout, after which nothing is sent.
+    catalog.commitChanges(
+        List.of(new Change.CreateTable(2, "dropped", LAYOUT), new Change.DropTable(2, false)));
     Set<String> otherIds = Set.of(leaderId, secondFollowerId);
-    cluster.setNetworkFault(firstFollowerId, new NetworkFault(Set.of(), otherIds, false, 0));
     assertFails(
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
         "may or may not",
-        () -> catalog.commitChanges(List.of(new Change.CreateTable(1, "t", LAYOUT))));
+        () -> {
+          // Here, because loading the classes of the assertion can outlast it too.
+          cluster.setNetworkFault(firstFollowerId, new NetworkFault(Set.of(), otherIds, false, 0));
+          catalog.commitChanges(List.of(new Change.CreateTable(1, "t", LAYOUT)));
+        });
     assertThat(getTableNames(secondFollowerId)).containsExactly("t");
   }
 
