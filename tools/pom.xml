@@ -144,6 +144,11 @@
               <execution>
                 <id>default-test</id>
                 <configuration>
+                  <!-- One JVM for each 8 cores, and at least one, takes the classes in turn. -->
+                  <forkCount>0.125C</forkCount>
+                  <systemPropertyVariables>
+                    <forkNumber>0${surefire.forkNumber}</forkNumber>
+                  </systemPropertyVariables>
                   <excludes>
                     <exclude>**/SeededFaultTest.java</exclude>
                     <exclude>**/*$*</exclude>

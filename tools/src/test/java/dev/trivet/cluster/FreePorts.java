@@ -16,8 +16,15 @@ public final class FreePorts {
 
   private static final int RANGE_COUNT = 180;
 
-  /** Starts at the process id, so that concurrent builds rarely probe the same range. */
-  private static final AtomicLong NEXT_RANGE = new AtomicLong(ProcessHandle.current().pid());
+  /** The distance between the first ranges of one build's test JVMs. */
+  private static final int RANGES_PER_FORK = 43;
+
+  /** Starts at the fork number, or the process id, so that JVMs rarely probe the same range. */
+  private static final AtomicLong NEXT_RANGE =
+      new AtomicLong(
+          RANGES_PER_FORK
+              * Long.parseLong(
+                  System.getProperty("forkNumber", Long.toString(ProcessHandle.current().pid()))));
 
   private FreePorts() {}
 
