@@ -3,12 +3,12 @@ package dev.trivet.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.benchmark.Jdbc;
-import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.FreePorts;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.io.Disk;
 import dev.trivet.loader.SqlUrl;
+import dev.trivet.node.FileSystemId;
 import dev.trivet.node.NodeState;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -33,6 +33,9 @@ class FormatCommandTest {
             directory.resolve("profile.toml"),
             "coordinator_count = 1\n[[workers]]\ncount = 3\nmemory_bytes = 48_000_000\n");
     String location = "--directory=" + directory;
+    Disk original = new Disk(Files.createTempDirectory(Path.of("/dev/shm"), "trivet"));
+    Path root = Files.createDirectories(directory.resolve("nodes/worker-0")).resolve("disk-0");
+    Files.createSymbolicLink(root, original.getRoot());
     runCommand(
         0,
         "cluster",
@@ -40,14 +43,13 @@ class FormatCommandTest {
         location,
         "--profile=" + profile,
         "--base-port=" + FreePorts.findBasePort());
-    Disk replacement = new Disk(Files.createTempDirectory(Path.of("/dev/shm"), "trivet"));
     try (LocalCluster cluster = LocalCluster.open(directory)) {
-      ClusterNode worker = cluster.getNode("worker-0");
-      Path root = worker.getDataDirectories().getFirst();
+      assertThat(cluster.getNode("worker-0").getDataDirectories()).containsExactly(root);
       String config = "--config=" + directory.resolve("nodes/worker-0/config.toml");
       cluster.stop();
-      Files.move(root, root.resolveSibling("removed"));
-      Files.createSymbolicLink(root, replacement.getRoot());
+      // In the opposite direction, a disk mounted on the recorded file system needs no format.
+      Files.delete(root);
+      Disk replacement = new Disk(Files.createDirectory(root));
 
       runCommand(0, "cluster", "up", location);
       assertThat(cluster.getStatus().countNodes(NodeState.UNREACHABLE)).isOne();
@@ -58,7 +60,8 @@ class FormatCommandTest {
 
       assertThat(runCommand(1, "format", config, directory.toString()))
           .contains("expected one of the data_directories");
-      assertThat(runCommand(0, "format", config)).contains("Formatted " + root, "/dev/shm");
+      assertThat(runCommand(0, "format", config))
+          .contains("Formatted " + root, FileSystemId.readId(root));
       InProcessCluster.waitUntil(
           "worker-0 has caught up", () -> cluster.getStatus().countNodes(NodeState.READY) == 4);
       assertThat(replacement.list("loads")).isNotEmpty();
@@ -67,7 +70,7 @@ class FormatCommandTest {
       assertThat(replacement.list("loads")).isNotEmpty();
     } finally {
       runCommand(0, "cluster", "down", location);
-      replacement.deleteDirectory("");
+      original.deleteDirectory("");
     }
   }
 
