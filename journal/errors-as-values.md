@@ -27,9 +27,13 @@ substitutes, and requires that an answer is PostgreSQL's for all of them.
 
 The second column was measured before the last fix listed below. The test counts 54001 as a wrong result, so seeds 101, 103 and 104 fail it.
 
-**Open: bug 945.** 4b242d6e finished seed 106, but this design was stopped after 30 minutes on an overloaded machine. The last thread dump shows the optimizer
-hashing a plan after an error in `JoinGraph.identifyInputs`, while that plan runs. The statement was not identified. An untested guess is that the optimizer substitutes the definitions of
-nested error columns, so that expressions grow exponentially.
+**Bug 945.** 4b242d6e finished seed 106, but this design did not. Whenever a run revised its plan, each join graph hashed the whole
+plan of each input once for each input of each correction, and a plan after an error has many large graphs. `JoinCorrections` now
+uses `equals`, which stops at the same object or at the first difference. In one run each on a loaded machine, statement 211 went
+from 66 s to 8 s, and statement 485, which had not finished when its run was stopped, took 19 s.
+
+Still open: the plan grows exponentially with the depth of joins whose keys fail, because each copies its input. Such statements
+take seconds on tiny tables, or give 54001 (statement 263 of seed 106, and `OpenBugsTest`). Storing the input once was not tried.
 
 **Options and failures.**
 

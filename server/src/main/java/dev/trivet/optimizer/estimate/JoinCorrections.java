@@ -214,7 +214,7 @@ final class JoinCorrections {
   }
 
   private void addCorrection(RowCountCorrection correction) {
-    BiPredicate<PlanNode, Long> matches = (input, bit) -> graph.identifyInputs(bit).contains(input);
+    BiPredicate<PlanNode, Long> matches = (input, bit) -> graph.identifyInput(bit).equals(input);
     long mask = findMask(correction.inputs(), matches);
     addChange(mask, findMask(correction.keyInputs(), matches), correction::correct);
     if (!correction.isLowerBound()) {

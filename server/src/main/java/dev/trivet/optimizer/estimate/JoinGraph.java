@@ -130,14 +130,21 @@ public record JoinGraph(
    * search gives the calls of an eager aggregate new columns, so the value leaves calls out.
    */
   public Set<PlanNode> identifyInputs(long mask) {
-    return getNodes(mask).stream()
-        .map(
-            node ->
-                node instanceof PlanNode.Aggregate aggregate
-                    ? new PlanNode.Aggregate(
-                        aggregate.input(), aggregate.keys(), List.of(), aggregate.partial())
-                    : node)
-        .collect(Collectors.toSet());
+    return getNodes(mask).stream().map(JoinGraph::identifyNode).collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns the only element of {@link #identifyInputs}, without hashing the input's whole plan.
+   */
+  PlanNode identifyInput(long inputMask) {
+    return identifyNode(inputs.get(Long.numberOfTrailingZeros(inputMask)).node());
+  }
+
+  private static PlanNode identifyNode(PlanNode node) {
+    return node instanceof PlanNode.Aggregate aggregate
+        ? new PlanNode.Aggregate(
+            aggregate.input(), aggregate.keys(), List.of(), aggregate.partial())
+        : node;
   }
 
   /** Returns the set of the inputs that define {@code columns}. */
