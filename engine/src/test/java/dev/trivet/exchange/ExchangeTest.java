@@ -11,6 +11,7 @@ import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.Vector;
 import dev.trivet.io.Futures;
 import dev.trivet.io.NetworkFault;
 import dev.trivet.io.TokenBucket;
@@ -58,8 +59,20 @@ class ExchangeTest {
     assertThat(tasks.subList(1, 6)).allMatch(List::isEmpty);
   }
 
+  @Test
+  void keyAsTaskSendsEachRowToTheTaskWithThatIndex() {
+    cluster = new ExchangeCluster(3, 2, 200_000);
+    Batch keys = new Batch(6, new Vector[] {new LongVector(new long[] {5, 3, 1, 0, 2, 4}, null)});
+    Routing routing = new Routing.Hash(List.of(), Owners.KEY_AS_TASK, 6, false, List.of(), false);
+    List<List<String>> tasks =
+        cluster.runChain(List.of(createSpec(1, routing, 1)), _ -> List.of(keys));
+    for (int task = 0; task < 6; task++) {
+      assertThat(tasks.get(task)).hasSize(6).containsOnly(task + ",");
+    }
+  }
+
   @ParameterizedTest
-  @EnumSource(Owners.class)
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "KEY_AS_TASK")
   void hashSendsEachRowToTheOwnerOfItsBucket(Owners owners) {
     cluster = new ExchangeCluster(4, 2, 200_000);
     IntFunction<List<Batch>> input = task -> TestRows.generateBatches(task, 5000, 3);
