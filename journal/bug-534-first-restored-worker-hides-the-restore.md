@@ -11,4 +11,4 @@ substitute never counted as possibly restored.
 **Fix.** While a restore is possible and members are down, the version is distributed only if two workers have it. Once
 a worker has lost a removal that it confirmed, members with substitutes count too.
 
-**Test.** `RestoreDetectorTest.classifiesWorkers`. The tester's script passes.
+**Test.** `RestoreDetectorTest.classifiesWorkers`. The reproduction script passes.

@@ -24,6 +24,11 @@ final class StatementLimitTest {
               SqlFile.execute(
                       connection, "SELECT CASE " + branches + "END FROM t a WHERE abs(k) = 1")
                   .getFirst())
+          .isEqualTo("NULL");
+      String nestedJoins =
+          "(SELECT a.k FROM t a LEFT JOIN ".repeat(8) + "t" + " b ON a.k = 1 / b.k)".repeat(8);
+      assertThat(
+              SqlFile.execute(connection, "SELECT count(*) FROM " + nestedJoins + " s").getFirst())
           .contains("ERROR 54001", "division by zero", "beyond the limit");
       assertThat(
               SqlFile.execute(connection, "CREATE USER " + "u".repeat(64) + " PASSWORD 'secret'")
