@@ -6,4 +6,12 @@
 answer is not excluded.
 
 **Not reproduced.** About 500 runs of the file passed, some on 2 cores, and so did 19 runs of the whole class at load
-averages of 20 to 133. Nothing was changed.
+averages of 20 to 133.
+
+At d3dc2215, 2,000 more runs passed under all 12 plan shapes, in 78 minutes at load averages of up to 680:
+
+```sh
+mvn -pl tools -am test -Dtest=SqlFileTest -DsqlFile=distribution -DsqlFileRunCount=2000
+```
+
+A mismatch now prints its plan, and `./trivet test` keeps the reports of failed tests in `target/test-failures`.
