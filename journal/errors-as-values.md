@@ -51,3 +51,55 @@ take seconds on tiny tables, or give 54001 (statement 263 of seed 106, and `Open
 violation is not a value, nor is the error of an operand that reads both inputs of an outer join or subquery. Only plans with one of these
 fall back to guarded subqueries, with the size limit of bug 72. If several right rows of an outer join fail, the message can be that of another one.
 A failed row is compared with the whole other input if an inequality or a second failing key also connects the two.
+
+## Cases of bug 945 from an independent test
+
+A tester (a model) ran 4,215 generated statements with failing divisions. None gave a wrong answer, and five gave 54001.
+The first statement below raises its error after 4 s, against 1.5 s in 4b242d6e. The second gives 54001, where 4b242d6e and
+PostgreSQL give 22012. The third gives 54001 with only two divisions.
+
+```sql
+create table z6000000_0(a int,b int,c int); copy z6000000_0 from stdin;
+3	6	2
+3	1	2
+0	4	1
+1	3	\N
+1	1	3
+\.
+create table z5000000_1(a int,b int,c int); copy z5000000_1 from stdin;
+2	1	6
+3	4	2
+6	0	\N
+1	3	\N
+1	4	3
+1	3	6
+1	6	3
+\.
+create table z5000000_2(a int,b int,c int); copy z5000000_2 from stdin;
+6	2	1
+1	\N	3
+\N	3	0
+\.
+create table z5000000_3(a int,b int,c int); copy z5000000_3 from stdin;
+2	2	2
+3	1	1
+3	1	2
+3	1	1
+3	1	2
+6	6	4
+4	3	2
+\.
+
+SET statement_timeout='30s'; SET trivet.forced_optimizations='eager_aggregation,semi_join_reduction';select o.a from (select t1.a a,t1.a b,t1.a c from (select t3.b a,t3.a b,t3.c c from z6000000_0 t3 union select t4.c a,case when t4.c=6 then (6/t4.a) else 2 end b,t4.a c from z6000000_0 t4) t1 where t1.a = (select (count(distinct (6/t6.a)))::int from (select t9.b a,(count(*) filter (where (6/t9.c)=2))::int b,(count(*) filter (where t9.a<3))::int c from (select t13.b a,t13.a b,t13.a c from z6000000_0 t13 where t13.b in (1,4)) t9 group by 1) t6 where t1.b = t6.b)) o where (6/o.a) < any (select t20.b from z6000000_0 t20)
+
+SET statement_timeout='30s'; SET trivet.forced_optimizations='remote_lookups,range_filters,deferred_joins,partition_reuse';select o.a,o.b from (select t2.c a,t1.c b,t2.c c from z5000000_3 t1  join z5000000_2 t2 on t1.c = (6/t2.c) and (6/t1.c)=3) o where o.c = (select (count(distinct t5.b))::int from z5000000_1 t5 where coalesce(o.c,o.c) < (6/t5.c) and o.b=(6/t5.a))
+
+create table z25000000_1(a int,b int,c int); copy z25000000_1 from stdin;
+2	6	\N
+2	3	3
+2	6	2
+3	0	3
+1	\N	3
+\.
+select o.c from (select (6/t1.a) a,(count(*))::int b,(count(*) filter (where t1.a=3))::int c from z25000000_1 t1 group by 1 having (count(distinct (6/t1.b)))::int>1) o where o.b = (select (count(distinct t7.a))::int from z25000000_1 t7 where o.c = t7.b and coalesce(t7.b,o.c)=1)
+```

@@ -187,3 +187,12 @@ The checker reported four errors that were planted in a copy of the history.
 - **Missed:** the failure of range scans over deleted rows that 3be99e68 fixed. Queries had no date filter until then.
 - **A mistake in the check:** one self-join's key was not unique, so the first build's answers about the changing tables were discarded.
 - **Not checked:** copy counts, old or corrupt disks, labels, and files of format 1.
+
+## After disk identity, the third witness and remote lookups
+
+A tester (a model) who wrote none of them recorded 18,718 requests under 57 faults, the last 6,530 at 34e08ef8 with the new
+optimizations forced. The record has no lost row and no wrong answer. The checker flagged one load of 28 s, on a machine
+so busy that the other loads took 27 to 28 s. The faults included no power loss, failed sync, full disk or corruption.
+
+At a6bf7850, `siltmark-240` loaded scale factor 30 and answered the 12 queries exactly while one worker was killed and restarted
+about every 30 s. Four of the eight kills restarted a running statement.
