@@ -51,7 +51,7 @@ versions 541 and 1,020. Later ones at 271 and 419 ruled that out.
 
 ## Planted bugs
 
-Each is a patch in `tools/src/test/planted-bugs`, run with seed 0 and at most 6 faults.
+Each is a patch in `tests/src/test/planted-bugs`, run with seed 0 and at most 6 faults.
 
 | Bug | Faults | Reported |
 |---|---|---|

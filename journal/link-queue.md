@@ -17,7 +17,7 @@ A delivery probe now overtakes queued data, so it blames a path only while no da
 
 ## Measurements
 
-`tools/src/test/shell/capped-links.sh`: network namespaces, `tc tbf` at 20 MB/s (19.1 MB/s of payload), throttles
+`tests/src/test/shell/capped-links.sh`: network namespaces, `tc tbf` at 20 MB/s (19.1 MB/s of payload), throttles
 off, on a heavily loaded host. One run each.
 
 | Version | Workers | Calibrated MB/s | Tracked at 20 | At 10 | At 40 | Short query alone; beside a long one (median, s) |

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>trivet-tools</artifactId>
-  <description>The command line, the local cluster launcher and the benchmarks.</description>
+  <description>The command line, the file loader and the cluster launcher.</description>
 
   <dependencies>
     <dependency>
@@ -64,46 +64,6 @@
       <artifactId>postgresql</artifactId>
       <version>42.7.15</version>
     </dependency>
-    <dependency>
-      <!-- The annotations on pgjdbc's API. Without them javac warns. -->
-      <groupId>org.checkerframework</groupId>
-      <artifactId>checker-qual</artifactId>
-      <version>3.55.1</version>
-      <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.duckdb</groupId>
-      <artifactId>duckdb_jdbc</artifactId>
-      <version>2.0.0.1</version>
-    </dependency>
-    <dependency>
-      <groupId>io.trino.tpch</groupId>
-      <artifactId>tpch</artifactId>
-      <version>1.4</version>
-    </dependency>
-    <dependency>
-      <groupId>io.trino.tpcds</groupId>
-      <artifactId>tpcds</artifactId>
-      <version>1.7</version>
-    </dependency>
-    <dependency>
-      <!-- Only its query templates are used. -->
-      <groupId>net.hydromatic</groupId>
-      <artifactId>tpcds</artifactId>
-      <version>0.4</version>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 
   <build>
@@ -126,50 +86,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <!-- SeededFaultTest limits the whole JVM's heap, so it must not follow other tests. -->
-      <id>separate-fault-test</id>
-      <activation>
-        <property>
-          <name>!test</name>
-        </property>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <artifactId>maven-surefire-plugin</artifactId>
-            <executions>
-              <execution>
-                <id>default-test</id>
-                <configuration>
-                  <!-- One JVM for each 8 cores, and at least one, takes the classes in turn. -->
-                  <forkCount>0.125C</forkCount>
-                  <systemPropertyVariables>
-                    <forkNumber>0${surefire.forkNumber}</forkNumber>
-                  </systemPropertyVariables>
-                  <excludes>
-                    <exclude>**/SeededFaultTest.java</exclude>
-                    <exclude>**/*$*</exclude>
-                  </excludes>
-                </configuration>
-              </execution>
-              <execution>
-                <id>fault-test</id>
-                <goals>
-                  <goal>test</goal>
-                </goals>
-                <configuration>
-                  <includes>
-                    <include>**/SeededFaultTest.java</include>
-                  </includes>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -4,7 +4,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.trivet.exchange;
 
-import dev.trivet.io.BigEndian;
+import dev.trivet.io.network.BigEndian;
 
 /**
  * The header of an exchange message.

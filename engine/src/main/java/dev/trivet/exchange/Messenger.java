@@ -1,6 +1,6 @@
 package dev.trivet.exchange;
 
-import dev.trivet.io.Reply;
+import dev.trivet.io.message.Reply;
 import java.util.Arrays;
 
 /**

@@ -6,7 +6,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.storage.Checksums;
+import dev.trivet.storage.format.Checksums;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

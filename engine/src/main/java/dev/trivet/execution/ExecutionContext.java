@@ -1,10 +1,10 @@
 package dev.trivet.execution;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.io.CpuScheduler;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
+import dev.trivet.io.cpu.CpuScheduler;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

@@ -3,7 +3,7 @@ package dev.trivet.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.io.Futures;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;

@@ -1,7 +1,7 @@
 package dev.trivet.execution;
 
-import dev.trivet.io.Disk;
 import dev.trivet.io.Sizing;
+import dev.trivet.io.disk.Disk;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

@@ -2,8 +2,8 @@ package dev.trivet.execution;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
-import dev.trivet.io.DiskFile;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFile;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;

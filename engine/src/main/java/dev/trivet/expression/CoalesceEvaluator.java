@@ -2,6 +2,10 @@ package dev.trivet.expression;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Vector;
+import dev.trivet.expression.kernel.BranchMerger;
+import dev.trivet.expression.kernel.CompiledExpression;
+import dev.trivet.expression.kernel.ResultBuffer;
+import dev.trivet.expression.kernel.Selections;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Coalesce;
 import java.util.List;

@@ -8,6 +8,9 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.value.Errors;
+import dev.trivet.expression.value.NumericMath;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
@@ -15,7 +18,7 @@ import java.time.ZoneId;
 import java.util.List;
 
 /** PostgreSQL's type categories, and the type to which several expressions are converted. */
-final class CommonTypes {
+public final class CommonTypes {
   /** Within each list, a kind converts implicitly to the later ones. */
   private static final List<Kind> NUMBERS =
       List.of(
@@ -78,7 +81,7 @@ final class CommonTypes {
   }
 
   /** Like {@link #find}, but decimals take their largest scale, which changes their digits. */
-  static DataType findAligned(String construct, List<? extends Expression> expressions) {
+  public static DataType findAligned(String construct, List<? extends Expression> expressions) {
     DataType common = find(construct, expressions);
     return common.equals(NUMERIC) ? findDecimal(expressions) : common;
   }

@@ -9,6 +9,9 @@ import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.value.Comparison;
+import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.value.NumericMath;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;

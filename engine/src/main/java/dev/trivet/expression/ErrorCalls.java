@@ -3,6 +3,7 @@ package dev.trivet.expression;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.function.Implementation;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import java.util.List;

@@ -1,6 +1,8 @@
 package dev.trivet.expression;
 
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.text.TextFormat;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.And;

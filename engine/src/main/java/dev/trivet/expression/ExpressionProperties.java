@@ -2,6 +2,13 @@ package dev.trivet.expression;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.datetime.DateTimes;
+import dev.trivet.expression.function.FunctionRegistry;
+import dev.trivet.expression.function.Overload;
+import dev.trivet.expression.value.Comparison;
+import dev.trivet.expression.value.Constants;
+import dev.trivet.expression.value.LongOperator;
+import dev.trivet.expression.value.NumericMath;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Cast;

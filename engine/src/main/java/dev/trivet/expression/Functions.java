@@ -6,6 +6,7 @@ import static dev.trivet.columnar.DataType.TEXT;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.value.NumericMath;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Case;

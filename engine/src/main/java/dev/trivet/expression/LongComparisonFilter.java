@@ -2,6 +2,9 @@ package dev.trivet.expression;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.expression.kernel.RowFilter;
+import dev.trivet.expression.kernel.Selections;
+import dev.trivet.expression.value.Comparison;
 
 /** Compares ordered longs. Two branch-free loops serve all six operators. */
 final class LongComparisonFilter implements RowFilter {

@@ -3,6 +3,7 @@ package dev.trivet.expression;
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.value.Comparison;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Cast;

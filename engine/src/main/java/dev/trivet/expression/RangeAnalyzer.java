@@ -3,6 +3,9 @@ package dev.trivet.expression;
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.datetime.DateTimes;
+import dev.trivet.expression.value.Comparison;
+import dev.trivet.expression.value.LongOperator;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.And;

@@ -1,6 +1,11 @@
 package dev.trivet.expression;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.expression.kernel.BatchSlicer;
+import dev.trivet.expression.kernel.CompiledFilter;
+import dev.trivet.expression.kernel.ResultBuffer;
+import dev.trivet.expression.kernel.RowFilter;
+import dev.trivet.expression.kernel.Selections;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import java.util.List;

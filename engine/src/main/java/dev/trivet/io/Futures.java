@@ -119,7 +119,7 @@ public final class Futures {
     return new TrivetException(SqlState.QUERY_CANCELED, "canceling statement", cause);
   }
 
-  static void failIfPresent(CompletableFuture<?> future, @Nullable Throwable error) {
+  public static void failIfPresent(CompletableFuture<?> future, @Nullable Throwable error) {
     if (error != null) {
       future.completeExceptionally(error);
     }

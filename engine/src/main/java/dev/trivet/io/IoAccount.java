@@ -1,5 +1,6 @@
 package dev.trivet.io;
 
+import dev.trivet.io.disk.DiskQueue;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public final class IoAccount {
 
   /**
    * Creates an account whose {@code id} travels with its payloads, so that a peer charges them to
-   * its own account of that identifier (see {@link Transport#addAccount}).
+   * its own account of that identifier (see {@code Transport.addAccount}).
    */
   public IoAccount(long id) {
     this(id, false);
@@ -40,7 +41,7 @@ public final class IoAccount {
     return view;
   }
 
-  /** Returns whether data files are opened with {@link Disk#openUncached} for this account. */
+  /** Returns whether data files are opened with {@code Disk.openUncached} for this account. */
   public boolean isUncached() {
     return isUncached;
   }
@@ -97,7 +98,7 @@ public final class IoAccount {
     diskUsages.clear();
   }
 
-  synchronized void addDiskUsage(DiskQueue disk, Usage usage) {
+  public synchronized void addDiskUsage(DiskQueue disk, Usage usage) {
     if (mergeTarget == null) {
       diskUsages.merge(disk, usage, Usage::add);
     } else {

@@ -44,11 +44,11 @@ public record Priority(ServiceClass serviceClass, double rank) {
   }
 
   /** Returns the rank as a float whose two lowest bits are the class, for a frame's header. */
-  int encode() {
+  public int encode() {
     return (Float.floatToIntBits((float) rank) & ~CLASS_MASK) | serviceClass.ordinal();
   }
 
-  static Priority decode(int bits) {
+  public static Priority decode(int bits) {
     return new Priority(
         ServiceClass.values()[bits & CLASS_MASK], Float.intBitsToFloat(bits & ~CLASS_MASK));
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * start time is served next, and within it the account with the lowest rank. Accounts of equal rank
  * take turns. An account's own requests stay in order. Not thread-safe.
  */
-final class RequestQueue<T> {
+public final class RequestQueue<T> {
   /** In the order of their last service. */
   private final SequencedMap<IoAccount, ArrayDeque<T>> queues = new LinkedHashMap<>();
 
@@ -25,26 +25,26 @@ final class RequestQueue<T> {
 
   private double virtualTime;
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return queues.isEmpty();
   }
 
-  void addLast(IoAccount account, T request) {
+  public void addLast(IoAccount account, T request) {
     queues.computeIfAbsent(account, _ -> new ArrayDeque<>()).addLast(request);
   }
 
   /** Queues the remainder of the request that {@link #pollNext} returned last. */
-  void addFirst(IoAccount account, T request) {
+  public void addFirst(IoAccount account, T request) {
     queues.computeIfAbsent(account, _ -> new ArrayDeque<>()).addFirst(request);
   }
 
-  void removeIf(IoAccount account, Predicate<T> condition) {
+  public void removeIf(IoAccount account, Predicate<T> condition) {
     queues.computeIfPresent(
         account, (_, queue) -> queue.removeIf(condition) && queue.isEmpty() ? null : queue);
   }
 
   /** Removes, out of turn, a request that is its account's first and meets {@code condition}. */
-  @Nullable T pollFirstIf(Predicate<T> condition) {
+  public @Nullable T pollFirstIf(Predicate<T> condition) {
     for (Map.Entry<IoAccount, ArrayDeque<T>> entry : queues.reversed().entrySet()) {
       if (condition.test(entry.getValue().element())) {
         return removeFirst(entry.getKey(), entry.getValue());
@@ -62,7 +62,7 @@ final class RequestQueue<T> {
     return queue.remove();
   }
 
-  @Nullable T pollNext() {
+  public @Nullable T pollNext() {
     IoAccount next = null;
     for (IoAccount account : queues.keySet()) {
       next = next == null || isServedBefore(account, next) ? account : next;
@@ -78,7 +78,7 @@ final class RequestQueue<T> {
   }
 
   /** Charges the flow of {@code account} for the request that {@link #pollNext} returned last. */
-  void chargeFlow(IoAccount account, long bytes) {
+  public void chargeFlow(IoAccount account, long bytes) {
     double weight = account.getPriority().serviceClass().getWeight();
     startTimes.put(getFlow(account), virtualTime + bytes / weight);
   }

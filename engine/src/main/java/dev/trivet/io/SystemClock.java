@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The operating system's clock, with timers on {@code timer}. */
-record SystemClock(ScheduledExecutorService timer) implements Clock {
+public record SystemClock(ScheduledExecutorService timer) implements Clock {
   private static final Logger LOG = LoggerFactory.getLogger(SystemClock.class);
 
   static final SystemClock INSTANCE =

@@ -16,7 +16,7 @@ public final class TokenBucket {
   /** The rate that stands for no throttle. */
   public static final long UNLIMITED = 0;
 
-  static final long BURST_NANOS = 20_000_000;
+  public static final long BURST_NANOS = 20_000_000;
 
   /** Under a backlog, one wakeup completes several requests. */
   private static final long BACKLOG_TIMER_NANOS = 4_000_000;
@@ -26,7 +26,7 @@ public final class TokenBucket {
   /** A longer request is served in parts, so that it cannot delay a more urgent one for long. */
   private static final double QUANTUM_SECONDS = 0.032;
 
-  enum Direction {
+  public enum Direction {
     SEND,
     RECEIVE
   }
@@ -50,7 +50,7 @@ public final class TokenBucket {
   private @Nullable Entry inService;
   private Usage usage = Usage.NONE;
 
-  TokenBucket(Direction direction, Clock clock, long bytesPerSecond) {
+  public TokenBucket(Direction direction, Clock clock, long bytesPerSecond) {
     this.direction = direction;
     this.clock = clock;
     this.bytesPerSecond = checkRate(bytesPerSecond);
@@ -73,7 +73,7 @@ public final class TokenBucket {
   }
 
   /** Moves the timers to {@code newClock}, which must tell the same time. */
-  synchronized void setClock(Clock newClock) {
+  public synchronized void setClock(Clock newClock) {
     clock = newClock;
     if (inService != null) {
       scheduleTimer(clock.getNanoTime());
@@ -81,7 +81,7 @@ public final class TokenBucket {
   }
 
   /** Queues a request. {@code onCompletion} runs on this thread or a timer and must not block. */
-  void submit(IoAccount account, long bytes, Runnable onCompletion) {
+  public void submit(IoAccount account, long bytes, Runnable onCompletion) {
     Entry entry = new Entry(account, bytes, clock.getNanoTime(), onCompletion);
     synchronized (this) {
       if (inService != null) {

@@ -1,13 +1,14 @@
 package dev.trivet.node;
 
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.DirectoryIdentity;
-import dev.trivet.io.Disk;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
+import dev.trivet.io.disk.DirectoryIdentity;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.CoordinatorProcesses.ProcessId;
 import dev.trivet.node.CoordinatorProcesses.Processes;
-import dev.trivet.storage.RecordFiles;
+import dev.trivet.storage.file.RecordFiles;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -33,12 +34,15 @@ final class CoordinatorFence implements AutoCloseable {
   private static final int WRITE_RETRY_TICK_COUNT = 60;
 
   /** To a coordinator after each handshake, so that a node learns what it has missed. */
+  @MessageId("fence.get_processes")
   record GetProcesses() implements Request<Processes> {}
 
   /** From a node whose list has grown, over each of its connections that has a coordinator. */
+  @MessageId("fence.add_replaced")
   record AddReplaced(Set<ProcessId> processes) implements Request<Void> {}
 
   /** To a configured address. Notifies the receiver if it is among {@code displaced}. */
+  @MessageId("fence.identify_process")
   record IdentifyProcess(Set<ProcessId> displaced) implements Request<ProcessId> {}
 
   private final Map<Disk, DirectoryIdentity> identities = new HashMap<>();

@@ -2,7 +2,7 @@ package dev.trivet.node;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.node.DiskMessages.KnownDisks;
 import dev.trivet.storage.Storage;
 import java.io.IOException;

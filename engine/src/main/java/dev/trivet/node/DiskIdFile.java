@@ -1,7 +1,7 @@
 package dev.trivet.node;
 
-import dev.trivet.io.Disk;
-import dev.trivet.storage.RecordFiles;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.storage.file.RecordFiles;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**

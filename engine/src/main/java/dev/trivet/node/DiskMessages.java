@@ -1,7 +1,8 @@
 package dev.trivet.node;
 
-import dev.trivet.io.Request;
-import dev.trivet.storage.StorageMessages.LoadInventory;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class DiskMessages {
    *
    * @param loads the worker's inventory, or null if it does not need {@code hasAllSections}
    */
+  @MessageId("disk.get_known_disks")
   public record GetKnownDisks(String nodeId, @Nullable List<LoadInventory> loads)
       implements Request<KnownDisks> {}
 
@@ -36,9 +38,11 @@ public final class DiskMessages {
   }
 
   /** Has a coordinator commit {@code records} in place of those of worker {@code nodeId}. */
+  @MessageId("disk.put_disk_records")
   public record PutDiskRecords(String nodeId, List<DiskRecord> records) implements Request<Void> {}
 
   /** Asks a worker for the result of its last check. */
+  @MessageId("disk.get_disk_status")
   public record GetDiskStatus() implements Request<DiskStatus> {}
 
   /**

@@ -1,7 +1,7 @@
 package dev.trivet.node;
 
 import dev.trivet.io.Sizing;
-import dev.trivet.io.Tls;
+import dev.trivet.io.network.Tls;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

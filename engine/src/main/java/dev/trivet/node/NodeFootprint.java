@@ -1,8 +1,9 @@
 package dev.trivet.node;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import dev.trivet.io.Disk;
-import dev.trivet.io.Request;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
@@ -19,6 +20,7 @@ import java.util.Objects;
 public record NodeFootprint(
     long heapBytes, int threadCount, long descriptorCount, long fileCount, long fileBytes) {
   /** Asks any node for its footprint. The node pauses for a full garbage collection. */
+  @MessageId("node.measure_footprint")
   public record MeasureFootprint() implements Request<NodeFootprint> {}
 
   static NodeFootprint measure(List<Disk> disks) {

@@ -1,7 +1,8 @@
 package dev.trivet.node;
 
-import dev.trivet.io.NodeRates;
-import dev.trivet.io.Request;
+import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class NodeMessages {
    * @param idle whether the next heartbeat may take {@link #IDLE_INTERVAL_COUNT} intervals
    * @param lastReply proves that the coordinator's messages reach the worker too
    */
+  @MessageId("node.heartbeat")
   public record Heartbeat(
       WorkerDescription worker,
       long clusterId,
@@ -57,9 +59,11 @@ public final class NodeMessages {
       long coordinatorIncarnation, long tick, long nanoTime, long absenceId) {}
 
   /** Any node answers it on its event loop, however busy its lanes are. */
+  @MessageId("node.ping")
   public record Ping() implements Request<Boolean> {}
 
   /** From a worker that was told to stop, so that no query is blamed for its exit. */
+  @MessageId("node.announce_shutdown")
   public record AnnounceShutdown(long incarnation) implements Request<Void> {}
 
   /**
@@ -67,10 +71,12 @@ public final class NodeMessages {
    *
    * @param minWindowBudgetBytes the smallest of their budgets for exchange messages
    */
+  @MessageId("node.set_addresses")
   public record SetAddresses(List<WorkerDescription> workers, long minWindowBudgetBytes)
       implements Request<Void> {}
 
   /** Has a worker measure its rates: only once, unless {@code repeat} is set. */
+  @MessageId("node.calibrate_worker")
   public record CalibrateWorker(String peerNodeId, boolean repeat) implements Request<NodeRates> {}
 
   /**
@@ -78,22 +84,27 @@ public final class NodeMessages {
    *
    * @param linkPeerId the worker to probe the link against; null to leave the link's rate
    */
+  @MessageId("node.probe_rates")
   public record ProbeRates(boolean cpu, boolean disks, @Nullable String linkPeerId)
       implements Request<Void> {}
 
   /** The catalog leader's verdict on whether a worker has every section that it should. */
+  @MessageId("node.set_caught_up")
   public record SetCaughtUp(long roundId, boolean caughtUp) implements Request<Void> {}
 
   /** Asks any coordinator to have all workers measure their rates again, at the same time. */
+  @MessageId("node.measure_rates")
   public record MeasureRates() implements Request<Void> {}
 
   /** Asks a worker what it holds for queries and loads. */
+  @MessageId("node.get_worker_usage")
   public record GetWorkerUsage() implements Request<WorkerUsage> {}
 
   /** All zero on an idle worker. {@code reservedBytes} leaves out the buffer cache. */
   public record WorkerUsage(int queryCount, long temporaryBytes, long reservedBytes) {}
 
   /** Asks a coordinator for its own view of the cluster. It answers without a quorum. */
+  @MessageId("node.get_status")
   public record GetStatus() implements Request<ClusterStatus> {}
 
   /**

@@ -4,16 +4,17 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.pipeline.TopThreshold;
-import dev.trivet.io.Deduplicator;
-import dev.trivet.io.Request;
+import dev.trivet.io.message.Deduplicator;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.WorkerReport;
-import dev.trivet.storage.LoadTarget;
-import dev.trivet.storage.TableVersion;
-import dev.trivet.storage.WriteSummary;
+import dev.trivet.storage.table.TableVersion;
+import dev.trivet.storage.write.LoadTarget;
+import dev.trivet.storage.write.WriteSummary;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class QueryMessages {
    * @param isResult whether the coordinator reads the outputs
    * @param releasedAttemptIds attempts whose outputs are no longer needed
    */
+  @MessageId("query.run_fragment")
   public record RunFragment(
       long queryId,
       long attemptId,
@@ -74,6 +76,7 @@ public final class QueryMessages {
       List<StoredOutput> committedRanges) {}
 
   /** Tells the coordinator that a task's rows of a range are on its worker and on its mirror. */
+  @MessageId("query.report_range")
   public record ReportRange(long rangeId, int task, int blockCount) implements Request<Void> {}
 
   /** For each task, a node that holds its output of a committed attempt, and the output's size. */
@@ -118,10 +121,12 @@ public final class QueryMessages {
    * Tells the coordinator that worker {@code nodeId} lost its session with {@code peerId}, and with
    * it perhaps messages of an attempt. The worker may already have replied {@link Completed}.
    */
+  @MessageId("query.report_lost_peer")
   public record ReportLostPeer(long attemptId, String nodeId, String peerId, String message)
       implements Request<Void> {}
 
   /** Asks for the progress of an attempt. It fails until the worker has started the attempt. */
+  @MessageId("query.get_progress")
   public record GetProgress(long queryId, long attemptId, int scoreCount)
       implements Request<WorkerProgress> {}
 
@@ -139,15 +144,19 @@ public final class QueryMessages {
       long[] bestScores) {}
 
   /** Asks for the measurements of an attempt that has started and is not aborted. */
+  @MessageId("query.get_report")
   public record GetReport(long queryId, long attemptId) implements Request<WorkerReport> {}
 
   /** Gives a worker the {@link TopThreshold} that the scores of all workers justify. */
+  @MessageId("query.raise_threshold")
   public record RaiseThreshold(long queryId, long attemptId, long score) implements Request<Void> {}
 
   /** Has a worker whose disks lag read the rest of an attempt's scans from the other replicas. */
+  @MessageId("query.read_from_replicas")
   public record ReadFromReplicas(long queryId, long attemptId) implements Request<Void> {}
 
   /** Returns one block of a task's output as the payload. */
+  @MessageId("query.read_block")
   public record ReadBlock(long queryId, long attemptId, int task, int index)
       implements Request<Void> {}
 
@@ -155,6 +164,7 @@ public final class QueryMessages {
    * Sends the columns {@code columnIndexes} of a task's output, whose columns have {@code types},
    * to the replicas of a load.
    */
+  @MessageId("query.load_output")
   public record LoadOutput(
       long queryId,
       long attemptId,
@@ -172,6 +182,7 @@ public final class QueryMessages {
   }
 
   /** Appends the payload to the mirror of a task's output. */
+  @MessageId("query.mirror_block")
   public record MirrorBlock(
       long queryId, long attemptId, int task, double residentFraction, String coordinatorId)
       implements Request<Void> {}
@@ -180,17 +191,22 @@ public final class QueryMessages {
    * Writes the payload to disk as the next block of task 0, with {@code mirrorId} as the query and
    * attempt identifier. Fails with DISK_FULL if temporary files exceed the worker's free space.
    */
+  @MessageId("query.mirror_result_chunk")
   public record MirrorResultChunk(long mirrorId) implements Request<Void> {}
 
   /** Stops an attempt, drops its output, and replies once its memory is free. */
+  @MessageId("query.abort_attempt")
   public record AbortAttempt(long queryId, long attemptId) implements Request<Void> {}
 
   /** Raises the rank of a running query, because another one has overtaken it. */
+  @MessageId("query.demote_query")
   public record DemoteQuery(long queryId, QueryPriority priority) implements Request<Void> {}
 
   /** Stops a query and releases everything that the worker holds for it. */
+  @MessageId("query.end_query")
   public record EndQuery(long queryId) implements Request<Void> {}
 
   /** Asks a coordinator whether it still runs a query, in case its {@link EndQuery} was lost. */
+  @MessageId("query.check_query")
   public record CheckQuery(long queryId) implements Request<Boolean> {}
 }

@@ -1,9 +1,9 @@
 package dev.trivet.node;
 
-import dev.trivet.io.CacheRatios;
-import dev.trivet.io.CpuMeter;
-import dev.trivet.io.NodeRates;
-import dev.trivet.io.RateCalibrator;
+import dev.trivet.io.control.CacheRatios;
+import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.control.RateCalibrator;
+import dev.trivet.io.cpu.CpuMeter;
 import dev.trivet.node.NodeMessages.ProbeRates;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

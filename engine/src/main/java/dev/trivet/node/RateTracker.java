@@ -1,10 +1,10 @@
 package dev.trivet.node;
 
-import dev.trivet.io.CpuMeter;
-import dev.trivet.io.Disk;
-import dev.trivet.io.NodeRates;
-import dev.trivet.io.RecentMedian;
 import dev.trivet.io.Usage;
+import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.cpu.CpuMeter;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.RecentMedian;
 import java.util.List;
 import java.util.function.Supplier;
 

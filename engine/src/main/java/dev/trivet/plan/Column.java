@@ -1,7 +1,7 @@
 package dev.trivet.plan;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.List;
 
 /**

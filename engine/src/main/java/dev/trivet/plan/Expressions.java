@@ -4,7 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Expression.And;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Case;

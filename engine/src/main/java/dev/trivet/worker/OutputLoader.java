@@ -11,8 +11,8 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.node.QueryPriority;
-import dev.trivet.storage.LoadWriter;
-import dev.trivet.storage.WriteSummary;
+import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.WriteSummary;
 
 /** Sends a task's stored output to the replicas of a load, on all lanes. */
 final class OutputLoader {

@@ -8,7 +8,7 @@ import dev.trivet.execution.TemporarySpace;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.QueryMessages.CheckQuery;
 import java.time.Duration;
 import java.util.HashMap;

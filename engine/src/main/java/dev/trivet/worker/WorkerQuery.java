@@ -7,7 +7,7 @@ import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.io.IoAccount;
-import dev.trivet.io.MessageWatch;
+import dev.trivet.io.network.MessageWatch;
 import dev.trivet.node.QueryPriority;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -14,7 +14,7 @@ import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
-import dev.trivet.expression.Constants;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;

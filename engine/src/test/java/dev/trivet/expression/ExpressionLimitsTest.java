@@ -9,6 +9,8 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.expression.kernel.CompiledExpression;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;

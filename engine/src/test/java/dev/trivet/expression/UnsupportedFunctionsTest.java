@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.text.TextFormat;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import java.time.ZoneId;

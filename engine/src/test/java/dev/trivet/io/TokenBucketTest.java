@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.trivet.io.network.Link;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

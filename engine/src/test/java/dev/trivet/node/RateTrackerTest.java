@@ -2,9 +2,9 @@ package dev.trivet.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.io.CpuMeter.Reading;
-import dev.trivet.io.NodeRates;
 import dev.trivet.io.Usage;
+import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.cpu.CpuMeter.Reading;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

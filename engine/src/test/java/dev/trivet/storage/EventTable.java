@@ -7,30 +7,31 @@ import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVectorBuilder;
-import dev.trivet.storage.TableLayout.ColumnLayout;
-import dev.trivet.storage.TableLayout.Distribution;
+import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.Distribution;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** A table with one column for each kind of chunk. */
-final class EventTable {
-  static final int ID = 0;
-  static final int DAY = 1;
-  static final int ITEM = 2;
+public final class EventTable {
+  public static final int ID = 0;
+  public static final int DAY = 1;
+  public static final int ITEM = 2;
 
   /** {@code 16 * ITEM} plus a number below 16, or NULL. */
-  static final int VARIANT = 3;
+  public static final int VARIANT = 3;
 
-  static final int COLOR = 4;
-  static final int CODE = 5;
+  public static final int COLOR = 4;
+  public static final int CODE = 5;
   static final int DAY_COUNT = 100;
-  static final TableLayout LAYOUT = createLayout(Distribution.HASH);
+  public static final TableLayout LAYOUT = createLayout(Distribution.HASH);
 
   private static final List<String> COLORS = List.of("red", "green", "");
 
   private EventTable() {}
 
-  static TableLayout createLayout(Distribution distribution) {
+  public static TableLayout createLayout(Distribution distribution) {
     return TableLayout.of(
         List.of(
             new ColumnLayout("id", DataType.BIGINT, true),
@@ -44,7 +45,7 @@ final class EventTable {
   }
 
   /** Returns the rows with identifiers from {@code firstId}. A tenth have item 0. */
-  static Batch createRows(long firstId, int rowCount) {
+  public static Batch createRows(long firstId, int rowCount) {
     SplittableRandom random = new SplittableRandom(firstId);
     BatchBuilder rows = new BatchBuilder(LAYOUT.getTypes());
     for (int row = 0; row < rowCount; row++) {

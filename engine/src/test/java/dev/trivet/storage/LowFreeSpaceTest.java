@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Clock;
-import dev.trivet.storage.StorageMessages.CompactLoads;
-import dev.trivet.storage.StorageMessages.SectionSummary;
+import dev.trivet.storage.table.FileInventory;
+import dev.trivet.storage.table.StorageMessages.CompactLoads;
+import dev.trivet.storage.table.StorageMessages.SectionSummary;
+import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

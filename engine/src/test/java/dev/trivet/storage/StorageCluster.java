@@ -4,21 +4,33 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.encoding.RandomColumns;
 import dev.trivet.io.Clock;
-import dev.trivet.io.CpuScheduler;
-import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.io.Request;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.TokenBucket;
-import dev.trivet.io.Transport;
-import dev.trivet.io.TransportConfig;
-import dev.trivet.storage.StorageMessages.BeginRound;
-import dev.trivet.storage.StorageMessages.DeleteSections;
-import dev.trivet.storage.StorageMessages.Inventory;
-import dev.trivet.storage.StorageMessages.ListInventory;
-import dev.trivet.storage.StorageMessages.SealLoad;
-import dev.trivet.storage.StorageMessages.SealedSections;
+import dev.trivet.io.cpu.CpuScheduler;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
+import dev.trivet.io.network.TransportConfig;
+import dev.trivet.storage.file.StripedFile;
+import dev.trivet.storage.scan.BufferCache;
+import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.scan.ScanRequest;
+import dev.trivet.storage.table.BucketSet;
+import dev.trivet.storage.table.ReplicaMap;
+import dev.trivet.storage.table.StorageMessages.BeginRound;
+import dev.trivet.storage.table.StorageMessages.DeleteSections;
+import dev.trivet.storage.table.StorageMessages.Inventory;
+import dev.trivet.storage.table.StorageMessages.ListInventory;
+import dev.trivet.storage.table.StorageMessages.SealLoad;
+import dev.trivet.storage.table.StorageMessages.SealedSections;
+import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.table.TableVersion;
+import dev.trivet.storage.write.LoadTarget;
+import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.WriteSummary;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,13 +44,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three storage nodes with two disks each, and the coordinator's part of a load. */
-final class StorageCluster implements AutoCloseable {
-  static final int BUCKET_COUNT = 4;
+public final class StorageCluster implements AutoCloseable {
+  public static final int BUCKET_COUNT = 4;
 
   /** The cost of a seek on node b, once a test throttles its disks. */
-  static final int SEEK_BYTES = 100_000;
+  public static final int SEEK_BYTES = 100_000;
 
-  static final List<String> NODE_IDS = List.of("a", "b", "c");
+  public static final List<String> NODE_IDS = List.of("a", "b", "c");
 
   /** Nodes a and b store every bucket, and c stores none. */
   static final ReplicaMap REPLICAS =
@@ -47,32 +59,32 @@ final class StorageCluster implements AutoCloseable {
   private static final String SECRET = "secret";
   private static final long MEMORY_BYTES = 2 << 20;
 
-  record Node(
+  public record Node(
       Transport transport,
       List<Disk> disks,
       Storage storage,
       AtomicLong reservedBytes,
       BufferCache cache) {}
 
-  final Transport client = new Transport(TransportConfig.forLoopback("client", SECRET));
+  public final Transport client = new Transport(TransportConfig.forLoopback("client", SECRET));
   private final Path directory;
   private final Map<String, Sizing> sizings;
   private final Map<String, Node> nodes = new HashMap<>();
   private long lastLoadId;
   private long lastRoundId;
 
-  StorageCluster(Path directory) {
+  public StorageCluster(Path directory) {
     this(directory, Map.of());
   }
 
   /** Creates a cluster in which some nodes have a size other than the default. */
-  StorageCluster(Path directory, Map<String, Sizing> sizings) {
+  public StorageCluster(Path directory, Map<String, Sizing> sizings) {
     this.sizings = sizings;
     this.directory = directory;
     NODE_IDS.forEach(this::startNode);
   }
 
-  static List<List<Object>> toRows(Batch batch) {
+  public static List<List<Object>> toRows(Batch batch) {
     return IntStream.range(0, batch.rowCount())
         .mapToObj(
             row ->
@@ -83,19 +95,19 @@ final class StorageCluster implements AutoCloseable {
   }
 
   /** Returns the count of each row, for comparisons that ignore order. */
-  static Map<List<Object>, Integer> countRows(List<List<Object>> rows) {
+  public static Map<List<Object>, Integer> countRows(List<List<Object>> rows) {
     Map<List<Object>, Integer> counts = new HashMap<>();
     rows.forEach(row -> counts.merge(row, 1, Integer::sum));
     return counts;
   }
 
-  static ScanRequest createFullScan(TableVersion table) {
+  public static ScanRequest createFullScan(TableVersion table) {
     int[] columns = IntStream.range(0, table.types().size()).toArray();
     return createScan(table, columns, List.of(), Batch.DEFAULT_ROW_COUNT, false);
   }
 
   /** Returns a scan of all buckets, in which filters and outputs refer to table columns. */
-  static ScanRequest createScan(
+  public static ScanRequest createScan(
       TableVersion table, int[] outputs, List<ScanFilter> filters, int batchRows, boolean cached) {
     int[] buckets = IntStream.range(0, BUCKET_COUNT).toArray();
     int[] columns = IntStream.range(0, table.types().size()).toArray();
@@ -103,7 +115,7 @@ final class StorageCluster implements AutoCloseable {
         table, buckets, columns, filters, outputs, batchRows, cached, new IoAccount());
   }
 
-  static TableVersion createVersion(TableLayout layout, StoredLoad... loads) {
+  public static TableVersion createVersion(TableLayout layout, StoredLoad... loads) {
     return new TableVersion(
         1, "events", layout.getTypes(), List.of(loads), List.of(REPLICAS), BUCKET_COUNT);
   }
@@ -114,7 +126,7 @@ final class StorageCluster implements AutoCloseable {
         .anyMatch(file -> file.getName().endsWith(".tmp") && file.length() > 0);
   }
 
-  Node getNode(String nodeId) {
+  public Node getNode(String nodeId) {
     return nodes.get(nodeId);
   }
 
@@ -165,40 +177,40 @@ final class StorageCluster implements AutoCloseable {
   }
 
   /** Stops a node as a crash would, without cleaning up its staged rows. */
-  void stopNode(String nodeId) {
+  public void stopNode(String nodeId) {
     nodes.remove(nodeId).transport.close();
     client.disconnect(nodeId, "it was stopped");
     nodes.values().forEach(node -> node.transport.disconnect(nodeId, "it was stopped"));
   }
 
-  void restartNode(String nodeId) {
+  public void restartNode(String nodeId) {
     stopNode(nodeId);
     startNode(nodeId);
   }
 
-  <R> R call(String nodeId, Request<R> request) {
+  public <R> R call(String nodeId, Request<R> request) {
     return Futures.await(client.call(nodeId, request));
   }
 
-  LoadTarget createTarget(TableLayout layout) {
+  public LoadTarget createTarget(TableLayout layout) {
     return new LoadTarget(++lastLoadId, 1, "events", layout, REPLICAS);
   }
 
-  WriteSummary writeRows(LoadTarget target, Batch rows) {
+  public WriteSummary writeRows(LoadTarget target, Batch rows) {
     LoadWriter writer = new LoadWriter(client, target, 1 << 20);
     writer.accept(rows);
     writer.finish();
     return writer.getSummary();
   }
 
-  SealedSections sealLoad(String nodeId, LoadTarget target, WriteSummary summary) {
+  public SealedSections sealLoad(String nodeId, LoadTarget target, WriteSummary summary) {
     int[] buckets = summary.getBuckets().stream().toArray();
     long[] rowCounts = Arrays.stream(summary.bucketRowCounts()).filter(n -> n > 0).toArray();
     return call(
         nodeId, new SealLoad(target.loadId(), target.layout(), BUCKET_COUNT, buckets, rowCounts));
   }
 
-  StoredLoad loadRows(TableLayout layout, Batch rows) {
+  public StoredLoad loadRows(TableLayout layout, Batch rows) {
     LoadTarget target = createTarget(layout);
     WriteSummary summary = writeRows(target, rows);
     sealLoad("a", target, summary);
@@ -206,16 +218,16 @@ final class StorageCluster implements AutoCloseable {
     return describeLoad(target, summary);
   }
 
-  static StoredLoad describeLoad(LoadTarget target, WriteSummary summary) {
+  public static StoredLoad describeLoad(LoadTarget target, WriteSummary summary) {
     return new StoredLoad(
         target.loadId(), summary.getRowCount(), summary.getBuckets(), REPLICAS.id(), 0);
   }
 
-  List<List<Object>> scanRows(String nodeId, ScanRequest request) {
+  public List<List<Object>> scanRows(String nodeId, ScanRequest request) {
     return readRows(getNode(nodeId).storage.openScan(request), request);
   }
 
-  static List<List<Object>> readRows(BatchReader reader, ScanRequest request) {
+  public static List<List<Object>> readRows(BatchReader reader, ScanRequest request) {
     List<List<Object>> rows = new ArrayList<>();
     try (reader) {
       for (Batch batch = reader.read(); batch != null; batch = reader.read()) {
@@ -229,24 +241,24 @@ final class StorageCluster implements AutoCloseable {
   }
 
   /** Begins a maintenance round on a node, and returns its id. */
-  long beginRound(String nodeId) {
+  public long beginRound(String nodeId) {
     call(nodeId, new BeginRound(++lastRoundId));
     return lastRoundId;
   }
 
-  void deleteSections(String nodeId, StoredLoad load, int... buckets) {
+  public void deleteSections(String nodeId, StoredLoad load, int... buckets) {
     call(
         nodeId,
         new DeleteSections(
             beginRound(nodeId), load.loadId(), BucketSet.of(IntStream.of(buckets)), false));
   }
 
-  Inventory listInventory(String nodeId) {
+  public Inventory listInventory(String nodeId) {
     return call(nodeId, new ListInventory());
   }
 
   /** Returns a node's data and staging files, largest first. */
-  List<Path> listFiles(String nodeId) throws IOException {
+  public List<Path> listFiles(String nodeId) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths
           .filter(path -> directory.relativize(path).toString().matches(nodeId + "\\d/.+/.+"))

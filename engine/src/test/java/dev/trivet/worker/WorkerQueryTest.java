@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
-import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.disk.Disk;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;

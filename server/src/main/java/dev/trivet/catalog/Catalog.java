@@ -1,6 +1,6 @@
 package dev.trivet.catalog;
 
-import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.table.CatalogHistory;
 import java.util.List;
 
 /** The replicated catalog, as any coordinator reads and writes it. */

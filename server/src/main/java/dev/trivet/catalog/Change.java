@@ -2,10 +2,10 @@ package dev.trivet.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.node.DiskRecord;
-import dev.trivet.storage.ReplicaMap;
-import dev.trivet.storage.StoredLoad;
-import dev.trivet.storage.TableLayout;
-import dev.trivet.storage.TableStatistics;
+import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.table.ReplicaMap;
+import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -2,10 +2,10 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.StoredColumns;
-import dev.trivet.storage.TableLayout;
-import dev.trivet.storage.TableLayout.ColumnLayout;
-import dev.trivet.storage.TableLayout.Distribution;
+import dev.trivet.storage.table.StoredColumns;
+import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.Distribution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

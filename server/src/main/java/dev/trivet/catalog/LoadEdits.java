@@ -4,7 +4,7 @@ import static dev.trivet.catalog.CatalogEditor.createConflict;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package dev.trivet.catalog;
 
 import dev.trivet.columnar.KeyHasher;
-import dev.trivet.storage.ReplicaMap;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.ReplicaMap;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package dev.trivet.catalog;
 
-import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.table.ReplicaMap;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;

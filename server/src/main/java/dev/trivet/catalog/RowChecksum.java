@@ -3,7 +3,7 @@ package dev.trivet.catalog;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.MultisetHash;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.function.Consumer;
 
 /**

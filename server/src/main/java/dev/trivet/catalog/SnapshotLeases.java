@@ -1,6 +1,6 @@
 package dev.trivet.catalog;
 
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

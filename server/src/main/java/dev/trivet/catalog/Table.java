@@ -1,9 +1,9 @@
 package dev.trivet.catalog;
 
-import dev.trivet.storage.Deletions;
-import dev.trivet.storage.StoredLoad;
-import dev.trivet.storage.TableLayout;
-import dev.trivet.storage.TableStatistics;
+import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.table.Deletions;
+import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.Constants;
-import dev.trivet.expression.TextFormat;
+import dev.trivet.expression.text.TextFormat;
+import dev.trivet.expression.value.Constants;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.util.Arrays;

@@ -6,7 +6,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;

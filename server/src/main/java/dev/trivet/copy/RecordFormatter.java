@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Vector;
-import dev.trivet.expression.TextFormat;
+import dev.trivet.expression.text.TextFormat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package dev.trivet.optimizer;
 
-import dev.trivet.io.CacheRatios;
+import dev.trivet.io.control.CacheRatios;
 import java.util.List;
 
 /**

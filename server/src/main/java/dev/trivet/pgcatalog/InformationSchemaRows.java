@@ -5,7 +5,7 @@ import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.DataType;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

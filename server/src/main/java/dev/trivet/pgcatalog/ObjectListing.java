@@ -10,7 +10,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.trivet.pgcatalog;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.TextFormat;
+import dev.trivet.expression.text.TextFormat;
 import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;

@@ -10,7 +10,7 @@ import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.sql.parser.SqlParser;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;

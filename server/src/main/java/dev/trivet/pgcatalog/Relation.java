@@ -3,7 +3,7 @@ package dev.trivet.pgcatalog;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.trivet.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.io.Futures;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

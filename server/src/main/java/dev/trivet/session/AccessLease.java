@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * A session's right to receive rows. A coordinator that is cut off misses revocations, so the right
  * lasts only briefly after a quorum has confirmed it.
  */
-final class AccessLease {
+public final class AccessLease {
   private static final long DURATION_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Catalog catalog;
@@ -28,7 +28,7 @@ final class AccessLease {
   }
 
   /** Throws without a quorum, or if the access is revoked. */
-  void renewLease() {
+  public void renewLease() {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       login.checkAccess(snapshot.getState());
     }
@@ -36,7 +36,7 @@ final class AccessLease {
   }
 
   /** Returns a consumer that passes batches on to {@code sender} while the lease can be renewed. */
-  Consumer<Batch> guardSender(Consumer<Batch> sender) {
+  public Consumer<Batch> guardSender(Consumer<Batch> sender) {
     return batch -> {
       if (System.nanoTime() - startNanos > DURATION_NANOS) {
         renewLease();

@@ -5,6 +5,9 @@ import dev.trivet.catalog.LabeledRows;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.session.result.Client;
+import dev.trivet.session.setting.SettingDefinitions;
+import dev.trivet.session.setting.Settings;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,7 +21,7 @@ import java.util.Set;
  * stale label are no retry, so their error is not 42710, which tells a client that an earlier
  * attempt has committed.
  */
-final class LoadLabelGuard {
+public final class LoadLabelGuard {
   private final Settings settings;
   private final Client client;
   private final Catalog catalog;
@@ -36,20 +39,20 @@ final class LoadLabelGuard {
   }
 
   /** Records that the open transaction has set {@code label}, which a rollback undoes. */
-  void renewLabel(String label) {
+  public void renewLabel(String label) {
     if (staleLabels.containsKey(label)) {
       renewedLabels.add(label);
     }
   }
 
   /** Throws if {@code label} is stale, and no load of the table can be a repetition. */
-  void checkTable(String label, String tableName) {
+  public void checkTable(String label, String tableName) {
     if (!staleLabels.getOrDefault(label, Set.of()).contains(tableName)) {
       checkNotStale(label);
     }
   }
 
-  void checkNotStale(String label) {
+  public void checkNotStale(String label) {
     if (staleLabels.containsKey(label)
         && !renewedLabels.contains(label)
         && catalog.getLocalState().labels().containsKey(label)) {
@@ -62,7 +65,7 @@ final class LoadLabelGuard {
   }
 
   /** Anticipates the check of the catalog entry, which also covers a label committed meanwhile. */
-  void checkRepetition(LabeledRows rows, boolean isComplete) {
+  public void checkRepetition(LabeledRows rows, boolean isComplete) {
     try {
       rows.withoutSource().checkRepetition(catalog.getLocalState(), isComplete);
     } catch (TrivetException _) {
@@ -74,7 +77,7 @@ final class LoadLabelGuard {
     }
   }
 
-  void reportSkippedLoad(String label) {
+  public void reportSkippedLoad(String label) {
     reportedLabels.add(label);
     client.sendNotice("load label \"" + label + "\" is already committed, skipping");
   }

@@ -6,12 +6,13 @@ import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.setting.SettingDefinitions;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The role that a session authenticated as at {@code catalogVersion}. */
-record Login(String userName, long userId, long catalogVersion) {
+public record Login(String userName, long userId, long catalogVersion) {
   /** Returns the role's rights in {@code state}, which must not be older than the login. */
   User getUser(CatalogState state) {
     checkAccess(state);
@@ -19,7 +20,7 @@ record Login(String userName, long userId, long catalogVersion) {
   }
 
   /** Throws unless the user may act as {@code roleName}, a value of the setting {@code role}. */
-  AccessControl createAccess(
+  public AccessControl createAccess(
       AccessControl.States states, String roleName, Consumer<Precondition> commitChecks) {
     checkAccess(states.latest());
     User user = getUser(states.visible());

@@ -3,13 +3,14 @@ package dev.trivet.session;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.session.result.Result;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** A session's prepared statements and portals. The unnamed one of each is replaced silently. */
-final class NamedObjects {
+public final class NamedObjects {
   static final int MAX_STATEMENT_COUNT = 10_000;
   static final int MAX_PORTAL_COUNT = 100;
 
@@ -28,7 +29,7 @@ final class NamedObjects {
     this.memory = memory;
   }
 
-  void addStatement(String name, PreparedStatement statement) {
+  public void addStatement(String name, PreparedStatement statement) {
     if (!name.isEmpty() && statements.containsKey(name)) {
       throw new TrivetException(
           SqlState.DUPLICATE_PREPARED_STATEMENT,
@@ -44,7 +45,7 @@ final class NamedObjects {
     statements.put(name, new Entry(statement, memory.reserveBytes(bytes, "a prepared statement")));
   }
 
-  PreparedStatement getStatement(String name) {
+  public PreparedStatement getStatement(String name) {
     Entry entry = statements.get(name);
     if (entry == null) {
       throw new TrivetException(
@@ -54,20 +55,20 @@ final class NamedObjects {
     return entry.statement;
   }
 
-  void closeStatement(String name) {
+  public void closeStatement(String name) {
     Entry entry = statements.remove(name);
     if (entry != null) {
       entry.memory.close();
     }
   }
 
-  void closeStatements() {
+  public void closeStatements() {
     statements.values().forEach(entry -> entry.memory.close());
     statements.clear();
   }
 
   /** Throws unless {@link #addPortal} can take {@code name}. */
-  void checkPortalName(String name) {
+  public void checkPortalName(String name) {
     if (!name.isEmpty() && portals.containsKey(name)) {
       throw new TrivetException(
           SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
@@ -76,7 +77,7 @@ final class NamedObjects {
   }
 
   /** Takes over {@code portal}, and closes it if it throws. */
-  void addPortal(String name, Portal portal) {
+  public void addPortal(String name, Portal portal) {
     try {
       checkPortalName(name);
       portal.addBytes(2L * name.length());
@@ -94,7 +95,7 @@ final class NamedObjects {
   }
 
   /** Returns a portal that the current statement advances, and that fails if the statement does. */
-  Portal beginPortalRun(String name) {
+  public Portal beginPortalRun(String name) {
     Portal portal = getPortal(name);
     Result result = portal.getResult();
     if (portal.hasFailed || (result != null && result.rows() == null)) {
@@ -118,11 +119,11 @@ final class NamedObjects {
         .forEach(this::closePortal);
   }
 
-  boolean hasPortal(String name) {
+  public boolean hasPortal(String name) {
     return portals.containsKey(name);
   }
 
-  Portal getPortal(String name) {
+  public Portal getPortal(String name) {
     Portal portal = portals.get(name);
     if (portal == null) {
       throw new TrivetException(
@@ -131,14 +132,14 @@ final class NamedObjects {
     return portal;
   }
 
-  void closePortal(String name) {
+  public void closePortal(String name) {
     Portal portal = portals.remove(name);
     if (portal != null) {
       portal.close();
     }
   }
 
-  void closePortals() {
+  public void closePortals() {
     portals.values().forEach(Portal::close);
     portals.clear();
   }

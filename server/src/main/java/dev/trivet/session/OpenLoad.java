@@ -7,9 +7,9 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.LoadedRows;
-import dev.trivet.storage.LoadTarget;
-import dev.trivet.storage.LoadWriter;
-import dev.trivet.storage.WriteSummary;
+import dev.trivet.storage.write.LoadTarget;
+import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.WriteSummary;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A load that still takes rows. Drivers send a batch as one INSERT for each row, and a load for
  * each would cost two catalog entries and a flush on two workers.
  */
-final class OpenLoad implements ResultLoad, AutoCloseable {
+public final class OpenLoad implements ResultLoad, AutoCloseable {
   /** A smaller buffer only sends smaller messages, so it shrinks as more loads are open. */
   private static final int MAX_BUFFER_BYTES = 16 << 20;
 
@@ -35,7 +35,7 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
   private @Nullable LoadedRows workerRows;
   private @Nullable FutureTask<WriteSummary> earlySeal;
 
-  OpenLoad(SessionState session, String label, Load load) {
+  public OpenLoad(SessionState session, String label, Load load) {
     this.label = label;
     this.load = load;
     long bufferBytes =
@@ -75,7 +75,7 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
   }
 
   /** Returns null unless the workers have sent the rows. */
-  @Nullable LoadedRows getWorkerRows() {
+  public @Nullable LoadedRows getWorkerRows() {
     return workerRows;
   }
 
@@ -83,7 +83,7 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
     return earlySeal == null && load.getTarget().tableId() == tableId && label.equals(otherLabel);
   }
 
-  void writeRows(Batch batch) {
+  public void writeRows(Batch batch) {
     memory.resize(Math.max(memory.getBytes(), writer.getPeakBytes(batch)));
     writer.accept(batch);
   }
@@ -100,7 +100,7 @@ final class OpenLoad implements ResultLoad, AutoCloseable {
   }
 
   /** Makes the rows durable, and visible to the transaction. */
-  void finish() {
+  public void finish() {
     if (earlySeal == null) {
       load.finish(finishWrite());
     } else {

@@ -3,13 +3,15 @@ package dev.trivet.session;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.ExpressionSize;
+import dev.trivet.session.result.Result;
+import dev.trivet.session.result.RowFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values, and once it has run, its result. A cursor is a portal. */
-final class Portal implements AutoCloseable {
+public final class Portal implements AutoCloseable {
   /** When a portal is closed, unless the client closes it first. */
-  enum Lifetime {
+  public enum Lifetime {
     TRANSACTION,
     /** WITH HOLD, in a transaction that has not committed yet. */
     SESSION_IF_COMMITTED,
@@ -20,9 +22,9 @@ final class Portal implements AutoCloseable {
   final List<Constant> parameters;
 
   /** Null if the statement returns no rows. */
-  final @Nullable RowFormat format;
+  public final @Nullable RowFormat format;
 
-  Lifetime lifetime = Lifetime.TRANSACTION;
+  public Lifetime lifetime = Lifetime.TRANSACTION;
 
   /** How many portals the session had added before this one. */
   long sequenceNumber;
@@ -33,7 +35,7 @@ final class Portal implements AutoCloseable {
   private final MemoryReservation memory;
   private @Nullable Result result;
 
-  Portal(
+  public Portal(
       PreparedStatement statement,
       List<Constant> parameters,
       @Nullable RowFormat format,
@@ -50,12 +52,12 @@ final class Portal implements AutoCloseable {
     this.format = format;
   }
 
-  @Nullable Result getResult() {
+  public @Nullable Result getResult() {
     return result;
   }
 
   /** Takes over {@code newResult}, also if it throws for lack of memory. */
-  void setResult(Result newResult) {
+  public void setResult(Result newResult) {
     result = newResult;
     addBytes(newResult.rows() == null ? 0 : newResult.rows().getBufferBytes());
   }

@@ -1,6 +1,7 @@
 package dev.trivet.session;
 
 import dev.trivet.pgcatalog.ParameterType;
+import dev.trivet.session.result.ResultColumn;
 import dev.trivet.sql.parser.ParsedStatement;
 import java.time.ZoneId;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.transaction.Transactions;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeAddress;
 import java.util.List;
 
@@ -22,7 +22,7 @@ public record Services(
   }
 
   /** Returns the coordinator whose {@link #createUniqueId} can return {@code id}. */
-  String findOwnerId(long id) {
+  public String findOwnerId(long id) {
     return getSortedIds().get(Math.floorMod(id, coordinators.size()));
   }
 

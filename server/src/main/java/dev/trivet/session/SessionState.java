@@ -4,9 +4,11 @@ import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.session.result.Client;
+import dev.trivet.session.setting.Settings;
 
 /** The parts of one session, which its commands share. */
-record SessionState(
+public record SessionState(
     SessionManager manager,
     int processId,
     Login login,
@@ -39,7 +41,7 @@ record SessionState(
         new AccessLease(manager.getServices().catalog(), login));
   }
 
-  Services getServices() {
+  public Services getServices() {
     return manager.getServices();
   }
 
@@ -48,14 +50,14 @@ record SessionState(
   }
 
   /** Needs no quorum, so it sees a revocation only once this coordinator has applied it. */
-  void checkLocalAccess() {
+  public void checkLocalAccess() {
     login.checkAccess(getServices().catalog().getLocalState());
   }
 
   /**
    * Returns the access of the transaction's current statement, whose snapshot is {@code visible}.
    */
-  AccessControl createAccess(CatalogState visible, String roleName) {
+  public AccessControl createAccess(CatalogState visible, String roleName) {
     Transaction current = transaction.getTransaction();
     CatalogState base = current.getCommittedState();
     CatalogState latest = base;

@@ -12,6 +12,10 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.PgCatalog;
 import dev.trivet.session.definition.DefinitionContext;
+import dev.trivet.session.monitoring.SystemTables;
+import dev.trivet.session.setting.SettingAssignments;
+import dev.trivet.session.setting.SettingDefinitions;
+import dev.trivet.session.setting.SettingValues;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.Parameters;
@@ -25,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one statement sees: its parameters and one snapshot, which is opened at first use. */
-final class StatementContext implements DefinitionContext, AutoCloseable {
+public final class StatementContext implements DefinitionContext, AutoCloseable {
   private final SessionState session;
   private final Parameters parameters;
   private final SettingAssignments assignments = new SettingAssignments();
@@ -35,7 +39,7 @@ final class StatementContext implements DefinitionContext, AutoCloseable {
   private boolean hasUnversionedRead;
   private boolean needsWorkers;
 
-  StatementContext(SessionState session, Parameters parameters) {
+  public StatementContext(SessionState session, Parameters parameters) {
     this(
         session,
         parameters,
@@ -49,16 +53,16 @@ final class StatementContext implements DefinitionContext, AutoCloseable {
     this.parameters = parameters;
   }
 
-  Parameters getParameters() {
+  public Parameters getParameters() {
     return parameters;
   }
 
-  SessionState getSession() {
+  public SessionState getSession() {
     return session;
   }
 
   /** Makes each snapshot wait until the coordinator knows which workers are up. */
-  void requireWorkers() {
+  public void requireWorkers() {
     needsWorkers = true;
   }
 
@@ -75,7 +79,7 @@ final class StatementContext implements DefinitionContext, AutoCloseable {
   }
 
   /** Has the statement take a new snapshot, unless the transaction has only one. */
-  void renewSnapshot() {
+  public void renewSnapshot() {
     close();
     snapshot = null;
   }
@@ -86,7 +90,7 @@ final class StatementContext implements DefinitionContext, AutoCloseable {
   }
 
   /** Returns a context for a query of {@code state} that the coordinator itself has written. */
-  static StatementContext createInternal(SessionState session, CatalogState state) {
+  public static StatementContext createInternal(SessionState session, CatalogState state) {
     return new StatementContext(session, Parameters.ofValues(List.of()))
         .copyContext(state, AccessControl.createUnrestricted(state));
   }
@@ -109,29 +113,29 @@ final class StatementContext implements DefinitionContext, AutoCloseable {
   }
 
   /** Returns the session's user, who is a superuser exactly if the current role is. */
-  User getRequester() {
+  public User getRequester() {
     return session
         .login()
         .getUser(getSnapshot().getState())
         .withAttributes(getAccess().isSuperuser(), false);
   }
 
-  SettingAssignments getAssignments() {
+  public SettingAssignments getAssignments() {
     return assignments;
   }
 
-  Binder createBinder() {
+  public Binder createBinder() {
     return new Binder(getSnapshot(), this, parameters);
   }
 
   /** Returns the transaction, if the user may change tables with {@code command}. */
-  Transaction beginWrite(String command) {
+  public Transaction beginWrite(String command) {
     getAccess().checkWritable(command);
     return beginAuthorizedWrite(command);
   }
 
   /** Returns the transaction, which commits only if the user keeps the rights that were checked. */
-  Transaction beginAuthorizedWrite(String command) {
+  public Transaction beginAuthorizedWrite(String command) {
     getAccess().requireRoleUntilCommit();
     Transaction transaction = session.transaction().beginWrite(command);
     transaction.requireRights(getUserName());
@@ -179,7 +183,7 @@ final class StatementContext implements DefinitionContext, AutoCloseable {
     hasUnversionedRead = true;
   }
 
-  boolean hasUnversionedRead() {
+  public boolean hasUnversionedRead() {
     return hasUnversionedRead;
   }
 
@@ -216,7 +220,7 @@ final class StatementContext implements DefinitionContext, AutoCloseable {
     return analyzeView(() -> createBinder().getViewTypes(view));
   }
 
-  String formatViewDefinition(View view) {
+  public String formatViewDefinition(View view) {
     return analyzeView(new ViewAnalyzer(getSnapshot(), this, view)::formatDefinition)
         .orElse(view.sql());
   }

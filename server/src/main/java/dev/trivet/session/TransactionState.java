@@ -1,15 +1,18 @@
 package dev.trivet.session;
 
-import static dev.trivet.session.SettingDefinitions.DEFAULT_ISOLATION;
-import static dev.trivet.session.SettingDefinitions.DEFAULT_READ_ONLY;
-import static dev.trivet.session.SettingDefinitions.ISOLATION;
-import static dev.trivet.session.SettingDefinitions.READ_ONLY;
+import static dev.trivet.session.setting.SettingDefinitions.DEFAULT_ISOLATION;
+import static dev.trivet.session.setting.SettingDefinitions.DEFAULT_READ_ONLY;
+import static dev.trivet.session.setting.SettingDefinitions.ISOLATION;
+import static dev.trivet.session.setting.SettingDefinitions.READ_ONLY;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.session.setting.Setting;
+import dev.trivet.session.setting.SettingDefinitions;
+import dev.trivet.session.setting.Settings;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * PostgreSQL's transaction states. Outside a block, the statements of one Query message, or those
  * up to a Sync message, form an implicit transaction; BEGIN turns it into a block.
  */
-final class TransactionState {
+public final class TransactionState {
   /** {@code totalBytes} is the memory of this savepoint and of all earlier ones. */
   private record Savepoint(
       String name, Settings.State settings, int writeCount, long portalCount, long totalBytes) {}
@@ -68,16 +71,16 @@ final class TransactionState {
   }
 
   /** Returns whether {@code setting} describes the current transaction, and ends with it. */
-  static boolean isCharacteristic(Setting setting) {
+  public static boolean isCharacteristic(Setting setting) {
     return setting.equals(ISOLATION) || setting.equals(READ_ONLY);
   }
 
-  TransactionStatus getStatus() {
+  public TransactionStatus getStatus() {
     return status;
   }
 
   /** Returns whether an implicit or explicit transaction is open. Any thread may call it. */
-  boolean isOpen() {
+  public boolean isOpen() {
     return open != null;
   }
 
@@ -87,7 +90,7 @@ final class TransactionState {
   }
 
   /** Opens an implicit transaction if none is open. */
-  void beginStatement() {
+  public void beginStatement() {
     getOpen().statementCount++;
   }
 
@@ -100,11 +103,11 @@ final class TransactionState {
   }
 
   /** Returns nothing until a statement has used the catalog. */
-  Optional<Transaction> findTransaction() {
+  public Optional<Transaction> findTransaction() {
     return Optional.ofNullable(open).map(current -> current.transaction);
   }
 
-  Transaction getTransaction() {
+  public Transaction getTransaction() {
     Open current = getOpen();
     if (current.transaction == null) {
       current.transaction = transactions.begin(isRepeatableRead());
@@ -126,12 +129,12 @@ final class TransactionState {
   }
 
   /** Reserves memory for a change that the transaction keeps until it ends. */
-  void addStagedBytes(long bytes) {
+  public void addStagedBytes(long bytes) {
     stagedMemory.resize(stagedMemory.getBytes() + bytes);
   }
 
   /** Returns the open load if it is of this table and label, and otherwise finishes it. */
-  Optional<OpenLoad> continueLoad(long tableId, String label) {
+  public Optional<OpenLoad> continueLoad(long tableId, String label) {
     OpenLoad load = getOpen().openLoad;
     if (load != null && !load.matchesTarget(tableId, label)) {
       finishOpenLoad();
@@ -144,12 +147,12 @@ final class TransactionState {
   }
 
   /** Keeps {@code load} until {@link #finishOpenLoad} or the end of the transaction. */
-  void setOpenLoad(OpenLoad load) {
+  public void setOpenLoad(OpenLoad load) {
     getOpen().openLoad = load;
   }
 
   /** Must precede every statement that could observe the open load's rows. */
-  void finishOpenLoad() {
+  public void finishOpenLoad() {
     if (open != null && open.openLoad != null) {
       try (OpenLoad load = open.openLoad) {
         open.openLoad = null;
@@ -158,7 +161,7 @@ final class TransactionState {
     }
   }
 
-  void setCharacteristic(Setting setting, @Nullable String value) {
+  public void setCharacteristic(Setting setting, @Nullable String value) {
     String previous = settings.getValue(setting);
     settings.setValue(setting, value, true);
     if ((setting.equals(ISOLATION) || !settings.isOn(READ_ONLY))
@@ -172,11 +175,11 @@ final class TransactionState {
     }
   }
 
-  void beginBlock() {
+  public void beginBlock() {
     status = TransactionStatus.IN_BLOCK;
   }
 
-  void requireBlock(String command) {
+  public void requireBlock(String command) {
     if (status == TransactionStatus.IDLE) {
       throw new TrivetException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
@@ -184,7 +187,7 @@ final class TransactionState {
   }
 
   /** Returns once the writes are durable. If it throws, the transaction has ended too. */
-  void commit() {
+  public void commit() {
     try {
       finishOpenLoad();
       if (open != null && open.transaction != null) {
@@ -197,7 +200,7 @@ final class TransactionState {
     endTransaction(true);
   }
 
-  void rollback() {
+  public void rollback() {
     releaseWrites();
     if (open != null) {
       settings.restoreState(open.initialSettings);
@@ -210,7 +213,7 @@ final class TransactionState {
    * command has failed. Drivers send those themselves, and psycopg hides their errors from the
    * application.
    */
-  void rollbackForCommit() {
+  public void rollbackForCommit() {
     TrivetException error = getOpen().savepointError;
     rollback();
     if (error != null) {
@@ -223,7 +226,7 @@ final class TransactionState {
   }
 
   /** Keeps a savepoint command's {@code error} for COMMIT, unless PostgreSQL raises it too. */
-  void recordSavepointError(TrivetException error) {
+  public void recordSavepointError(TrivetException error) {
     if (status != TransactionStatus.IDLE
         && error.getSqlState() != SqlState.IN_FAILED_SQL_TRANSACTION
         && error.getSqlState() != SqlState.INVALID_SAVEPOINT_SPECIFICATION) {
@@ -243,7 +246,7 @@ final class TransactionState {
     }
   }
 
-  void createSavepoint(String name) {
+  public void createSavepoint(String name) {
     requireBlock("SAVEPOINT");
     Settings.State state = settings.saveState();
     savepointMemory.resize(savepointMemory.getBytes() + state.estimateBytes());
@@ -258,13 +261,13 @@ final class TransactionState {
                 savepointMemory.getBytes()));
   }
 
-  void releaseSavepoint(String name) {
+  public void releaseSavepoint(String name) {
     requireBlock("RELEASE SAVEPOINT");
     dropSavepointsFrom(findSavepoint(name));
   }
 
   /** Recovers from an error in a read. A transaction's writes can only be undone together. */
-  void rollbackToSavepoint(String name) {
+  public void rollbackToSavepoint(String name) {
     requireBlock("ROLLBACK TO SAVEPOINT");
     int index = findSavepoint(name);
     Savepoint savepoint = getOpen().savepoints.get(index);

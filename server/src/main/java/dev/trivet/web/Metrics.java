@@ -1,11 +1,11 @@
 package dev.trivet.web;
 
-import dev.trivet.io.IoControl.Counters;
 import dev.trivet.io.Usage;
-import dev.trivet.session.QueryLog;
-import dev.trivet.session.QueryRecord.State;
+import dev.trivet.io.control.IoControl.Counters;
 import dev.trivet.session.SessionManager;
-import dev.trivet.session.WorkerSample;
+import dev.trivet.session.monitoring.QueryLog;
+import dev.trivet.session.monitoring.QueryRecord.State;
+import dev.trivet.session.monitoring.WorkerSample;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

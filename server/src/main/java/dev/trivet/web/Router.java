@@ -14,11 +14,12 @@ import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
-import dev.trivet.session.ClusterQueries;
-import dev.trivet.session.ClusterQueries.Requester;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import dev.trivet.session.SessionManager;
-import dev.trivet.session.WorkerSample;
+import dev.trivet.session.monitoring.ClusterQueries;
+import dev.trivet.session.monitoring.ClusterQueries.Requester;
+import dev.trivet.session.monitoring.WorkerSample;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -43,6 +44,7 @@ final class Router implements HttpHandler {
   private static final Duration SCRAPE_QUORUM_TIMEOUT = Duration.ofSeconds(4);
 
   /** The reply is null if the requester can see no such query. */
+  @MessageId("web.get_query_detail")
   record GetQueryDetail(Requester requester, long queryId)
       implements Request<@Nullable QueryDetail> {}
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.table.CatalogHistory;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

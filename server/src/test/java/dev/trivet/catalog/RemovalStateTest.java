@@ -3,8 +3,8 @@ package dev.trivet.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Change.ConfirmRemoval;
-import dev.trivet.io.Serialization;
-import dev.trivet.storage.CatalogHistory;
+import dev.trivet.io.message.Serialization;
+import dev.trivet.storage.table.CatalogHistory;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,7 @@ package dev.trivet.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.trivet.io.CacheRatios;
+import dev.trivet.io.control.CacheRatios;
 import dev.trivet.optimizer.cost.Work;
 import org.junit.jupiter.api.Test;
 

@@ -1,13 +1,13 @@
 package dev.trivet.cli;
 
-import dev.trivet.benchmark.WorkloadFiles;
 import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.Hosts;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.LocalResizer;
 import dev.trivet.cluster.Profile;
 import dev.trivet.cluster.StatusReport;
-import dev.trivet.io.IoControl;
+import dev.trivet.cluster.WorkloadDirectory;
+import dev.trivet.io.control.IoControl;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
     description = "Run a cluster on this machine or on several, each node as its own process.",
     footer = {"", "Example:", "  trivet cluster up --directory cluster"})
 @SuppressWarnings("NullAway.Init") // picocli sets the annotated fields.
-final class ClusterCommand {
+public final class ClusterCommand {
   private static final String EXAMPLE = "%nExample:%n  trivet cluster ";
   private static final String STATUS_ROW = "%-16s %-12s %-8s %-15s %s%n";
 
@@ -39,13 +39,14 @@ final class ClusterCommand {
     OFF
   }
 
-  static final class DirectoryOption {
+  /** The option that names a cluster's directory. */
+  public static final class DirectoryOption {
     @Option(
         names = "--directory",
         required = true,
         paramLabel = "DIR",
         description = "The directory of the cluster's data, logs and secrets.")
-    Path path;
+    public Path path;
 
     void useCluster(Consumer<LocalCluster> action) {
       try (LocalCluster cluster = LocalCluster.open(path)) {
@@ -144,7 +145,7 @@ final class ClusterCommand {
             !options.isTlsDisabled,
             options.faultInjection);
     LocalCluster.initialize(
-        directory.path, Profile.read(WorkloadFiles.findProfile(profile)), hosts, basePort);
+        directory.path, Profile.read(WorkloadDirectory.findProfile(profile)), hosts, basePort);
     spec.commandLine()
         .getErr()
         .printf(

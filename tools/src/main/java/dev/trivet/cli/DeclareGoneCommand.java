@@ -3,7 +3,7 @@ package dev.trivet.cli;
 import dev.trivet.catalog.raft.RestartGuard;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.node.NodeConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;

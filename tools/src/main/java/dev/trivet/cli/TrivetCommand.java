@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.Security;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,16 +25,16 @@ import picocli.CommandLine.ScopeType;
       "In a checkout also: ./trivet test [--all], ./trivet package"
     },
     subcommands = {
-      DemoCommand.class,
       ClusterCommand.class,
       LoadCommand.class,
       NodeCommand.CoordinatorCommand.class,
       NodeCommand.WorkerCommand.class,
       FormatCommand.class,
       DeclareGoneCommand.class,
-      BenchmarkCommand.class,
     })
 public final class TrivetCommand {
+  private static final List<String> OPTIONAL_COMMAND_NAMES = List.of("demo", "benchmark");
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -56,7 +58,17 @@ public final class TrivetCommand {
 
   /** Returns the parser. Its exit status is 0 for success, 1 for a failure and 2 for misuse. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new TrivetCommand())
+    CommandLine commandLine = new CommandLine(new TrivetCommand());
+    for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
+      provider.getCommandClasses().forEach(commandLine::addSubcommand);
+    }
+    for (String name : OPTIONAL_COMMAND_NAMES) {
+      if (!commandLine.getSubcommands().containsKey(name)) {
+        commandLine.addSubcommand(
+            name, new CommandLine(new OmittedCommand(name)).setUnmatchedArgumentsAllowed(true));
+      }
+    }
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(TrivetCommand::reportError);

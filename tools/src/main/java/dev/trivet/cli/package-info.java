@@ -1,5 +1,5 @@
 /**
  * The {@code trivet} command line. A command parses its options, calls one other package and prints
- * the result. Nothing depends on this package.
+ * the result.
  */
 package dev.trivet.cli;

@@ -1,7 +1,7 @@
 package dev.trivet.cluster;
 
 import dev.trivet.io.Clock;
-import dev.trivet.io.Disk;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.node.DiskIdFile;
 import dev.trivet.storage.Storage;
 import java.nio.file.Files;

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /** The command line of a node's JVM. journal/jvm-options.md has the measurements behind it. */
 public final class JavaCommand {
   private static final String DIRECTIVES_FILE_NAME = "compiler-directives.json";
+  private static final Path BENCHMARK_LIBRARY_DIRECTORY = Path.of("lib", "benchmarks");
   private static final long MEGABYTE = 1 << 20;
 
   private static final long COORDINATOR_BASE_HEAP_BYTES = 2048 * MEGABYTE;
@@ -73,7 +74,7 @@ public final class JavaCommand {
             "-XX:+ExitOnOutOfMemoryError",
             // Plans are planned and decoded recursively.
             "-Xss8m",
-            "-Dorg.slf4j.simpleLogger.log.dev.trivet.session.QueryLog=info",
+            "-Dorg.slf4j.simpleLogger.log.dev.trivet.session.monitoring.QueryLog=info",
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
             "-Dorg.slf4j.simpleLogger.showShortLogName=true",
@@ -92,7 +93,7 @@ public final class JavaCommand {
         .filter(option -> !option.isEmpty())
         .forEach(command::add);
     command.add("-cp");
-    command.add(joinPaths(isCoordinator ? getOwnClassPath() : getWorkerClassPath()));
+    command.add(joinPaths(isCoordinator ? getServerClassPath() : getWorkerClassPath()));
     command.add((isCoordinator ? Coordinator.class : Worker.class).getName());
     command.add(configFile.toAbsolutePath().toString());
     return command;
@@ -120,9 +121,11 @@ public final class JavaCommand {
     return options;
   }
 
-  private static Stream<Path> getOwnClassPath() {
+  /** Returns this JVM's class path without the benchmarks and their libraries. */
+  private static Stream<Path> getServerClassPath() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath());
+        .map(entry -> Path.of(entry).toAbsolutePath())
+        .filter(entry -> !entry.resolveSibling("").endsWith(BENCHMARK_LIBRARY_DIRECTORY));
   }
 
   /** Returns the engine module and the libraries that its build lists. */
@@ -134,7 +137,7 @@ public final class JavaCommand {
     String engine = Worker.class.getProtectionDomain().getCodeSource().getLocation().toString();
     return Stream.concat(
         Stream.of(Path.of(URI.create(engine))),
-        getOwnClassPath().filter(entry -> libraryNames.contains(getArtifactName(entry))));
+        getServerClassPath().filter(entry -> libraryNames.contains(getArtifactName(entry))));
   }
 
   static String readResource(Class<?> owner, String name) {

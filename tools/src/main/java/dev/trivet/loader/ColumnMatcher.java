@@ -4,7 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.RecordConverter;
 import dev.trivet.sql.Identifiers;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

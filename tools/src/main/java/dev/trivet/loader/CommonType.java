@@ -1,7 +1,7 @@
 package dev.trivet.loader;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.TypeRanges;
+import dev.trivet.expression.value.TypeRanges;
 import java.util.Set;
 
 /** Chooses the type of a column whose files have different types. */

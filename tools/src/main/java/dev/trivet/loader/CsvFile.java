@@ -9,7 +9,7 @@ import dev.trivet.copy.RecordReader;
 import dev.trivet.copy.TextRecord;
 import dev.trivet.copy.ValueErrors;
 import dev.trivet.loader.DataFile.Split;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

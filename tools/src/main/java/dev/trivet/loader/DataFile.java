@@ -1,7 +1,7 @@
 package dev.trivet.loader;
 
 import dev.trivet.columnar.BatchReader;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

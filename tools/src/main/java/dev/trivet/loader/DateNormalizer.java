@@ -2,8 +2,8 @@ package dev.trivet.loader;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.expression.Constants;
-import dev.trivet.expression.TextFormat;
+import dev.trivet.expression.text.TextFormat;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.loader.FileOptions.DateOrder;
 import java.time.LocalDate;
 import java.time.ZoneOffset;

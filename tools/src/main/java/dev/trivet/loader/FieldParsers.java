@@ -8,8 +8,8 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.FieldParser;
 import dev.trivet.copy.TextRecord;
-import dev.trivet.expression.TextFormat;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.expression.text.TextFormat;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.time.ZoneOffset;
 import java.util.function.UnaryOperator;
 

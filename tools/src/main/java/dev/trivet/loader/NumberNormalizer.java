@@ -1,7 +1,7 @@
 package dev.trivet.loader;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.regex.Pattern;

@@ -14,7 +14,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.Constants;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -7,7 +7,7 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.FieldParser;
 import dev.trivet.copy.ValueErrors;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 
 /** A pandas index of evenly spaced integers, for which a Parquet file has no column. */
 record RangeIndex(String name, long start, long stop, long step) implements ParquetFile.Field {

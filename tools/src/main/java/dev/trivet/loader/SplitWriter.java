@@ -1,13 +1,13 @@
 package dev.trivet.loader;
 
 import dev.trivet.catalog.RowChecksum;
-import dev.trivet.io.Transport;
-import dev.trivet.io.TransportConfig;
+import dev.trivet.io.network.Transport;
+import dev.trivet.io.network.TransportConfig;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadTicket;
-import dev.trivet.storage.LoadTarget;
-import dev.trivet.storage.LoadWriter;
-import dev.trivet.storage.WriteSummary;
+import dev.trivet.storage.write.LoadTarget;
+import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.WriteSummary;
 import java.util.List;
 import java.util.UUID;
 

@@ -7,7 +7,7 @@ import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.copy.FieldParser;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;

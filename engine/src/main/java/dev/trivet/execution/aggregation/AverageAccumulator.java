@@ -2,8 +2,8 @@ package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Vector;
-import dev.trivet.expression.CompiledExpression;
 import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.kernel.CompiledExpression;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;

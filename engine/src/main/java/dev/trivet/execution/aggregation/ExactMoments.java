@@ -7,7 +7,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.NumericMath;
+import dev.trivet.expression.value.NumericMath;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;

@@ -9,7 +9,7 @@ import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.NumericMath;
+import dev.trivet.expression.value.NumericMath;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 

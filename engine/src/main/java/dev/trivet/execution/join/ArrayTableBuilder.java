@@ -2,7 +2,7 @@ package dev.trivet.execution.join;
 
 import dev.trivet.execution.LaneTeam;
 import dev.trivet.execution.MemoryReservation;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

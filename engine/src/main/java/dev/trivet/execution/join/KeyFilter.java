@@ -5,7 +5,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.execution.LaneTeam;
-import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.scan.ScanFilter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,8 +2,8 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.expression.CompiledFilter;
 import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.kernel.CompiledFilter;
 import dev.trivet.plan.JoinType;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.expression.CompiledFilter;
 import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.kernel.CompiledFilter;
 import org.jspecify.annotations.Nullable;
 
 /**

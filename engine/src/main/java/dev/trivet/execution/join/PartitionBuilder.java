@@ -1,6 +1,6 @@
 package dev.trivet.execution.join;
 
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.execution.LaneTeam;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -3,10 +3,10 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.expression.CompiledFilter;
 import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.kernel.CompiledFilter;
 import dev.trivet.plan.PlanNode.Filter;
-import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.scan.ScanFilter;
 import java.util.function.ToIntBiFunction;
 
 /** Passes on the rows for which a predicate is true. */

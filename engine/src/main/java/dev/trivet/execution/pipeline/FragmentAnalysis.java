@@ -24,7 +24,7 @@ import dev.trivet.plan.Plans;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
-import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.scan.ScanFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

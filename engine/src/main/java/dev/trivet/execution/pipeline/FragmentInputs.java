@@ -5,7 +5,7 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.exchange.FragmentExchanges;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.scan.ScanFilter;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -7,7 +7,7 @@ import dev.trivet.plan.OperatorMetric;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
-import dev.trivet.storage.ScanCounters;
+import dev.trivet.storage.scan.ScanCounters;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;

@@ -4,7 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.OperatorMetric;
-import dev.trivet.storage.ScanCounters;
+import dev.trivet.storage.scan.ScanCounters;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

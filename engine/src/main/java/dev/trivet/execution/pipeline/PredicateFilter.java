@@ -1,14 +1,14 @@
 package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.expression.CompiledFilter;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.expression.RangeAnalyzer;
+import dev.trivet.expression.kernel.CompiledFilter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
-import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.scan.ScanFilter;
 import java.util.List;
 
 /** A part of a scan's predicate, applied to page ranges and to rows. */

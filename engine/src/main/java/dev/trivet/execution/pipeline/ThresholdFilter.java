@@ -3,14 +3,14 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.expression.CompiledExpression;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.expression.kernel.CompiledExpression;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
-import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.scan.ScanFilter;
 import java.util.List;
 
 /** Drops the rows whose bound is below a {@link TopThreshold}. A NULL bound always passes. */

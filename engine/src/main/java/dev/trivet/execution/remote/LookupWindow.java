@@ -10,7 +10,7 @@ import dev.trivet.columnar.encoding.BitRowCodec;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.KeySetCodec;
 import dev.trivet.exchange.RequestExchange;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;

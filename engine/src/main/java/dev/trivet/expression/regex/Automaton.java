@@ -2,7 +2,7 @@ package dev.trivet.expression.regex;
 
 import dev.trivet.expression.regex.RegexNode.Assertion;
 import dev.trivet.expression.regex.RegexNode.CharacterSet;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.trivet.expression.regex;
 
 import dev.trivet.columnar.HeapAccount;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -2,7 +2,7 @@ package dev.trivet.expression.regex;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;

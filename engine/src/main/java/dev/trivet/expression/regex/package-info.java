@@ -6,3 +6,4 @@
  * either direction. {@code RegexMatcher} first finds the whole match, and divides it among the
  * capturing groups only on request.
  */
+package dev.trivet.expression.regex;

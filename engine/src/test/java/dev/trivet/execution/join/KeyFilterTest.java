@@ -14,7 +14,7 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Sizing;
-import dev.trivet.storage.ScanFilter;
+import dev.trivet.storage.scan.ScanFilter;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;

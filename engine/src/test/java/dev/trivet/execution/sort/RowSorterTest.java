@@ -6,7 +6,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.VectorBuilder;
-import dev.trivet.expression.Constants;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
 import java.util.concurrent.atomic.AtomicInteger;

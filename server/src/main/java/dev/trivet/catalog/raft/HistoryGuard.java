@@ -2,9 +2,9 @@ package dev.trivet.catalog.raft;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
-import dev.trivet.storage.CatalogHistory;
-import dev.trivet.storage.HistoryFile;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.storage.file.HistoryFile;
+import dev.trivet.storage.table.CatalogHistory;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;

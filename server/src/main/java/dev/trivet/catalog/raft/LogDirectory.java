@@ -2,11 +2,11 @@ package dev.trivet.catalog.raft;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
-import dev.trivet.io.DiskFile;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.storage.Checksums;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFile;
+import dev.trivet.storage.format.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
-import dev.trivet.storage.RecordFiles;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.storage.file.RecordFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;

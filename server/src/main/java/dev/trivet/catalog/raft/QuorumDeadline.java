@@ -3,7 +3,7 @@ package dev.trivet.catalog.raft;
 import dev.trivet.catalog.raft.RaftMember.GetLeader;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

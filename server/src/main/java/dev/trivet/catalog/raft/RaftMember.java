@@ -5,12 +5,13 @@ import dev.trivet.catalog.raft.RestartGuard.GetLogPosition;
 import dev.trivet.catalog.raft.RestartGuard.LogPosition;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
-import dev.trivet.io.DiskWatchdog;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
-import dev.trivet.io.Serialization;
-import dev.trivet.io.Transport;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskWatchdog;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.message.Serialization;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
@@ -54,18 +55,22 @@ final class RaftMember implements AutoCloseable {
   private static final int MAX_STALLED_POLL_COUNT = 6 * POLLS_PER_ELECTION_TIMEOUT;
 
   /** To the leader. CANNOT_CONNECT_NOW means that the entry was not appended. */
+  @MessageId("raft.submit_entry")
   record SubmitEntry(byte[] entry) implements Request<Outcome> {}
 
   /** To the leader: returns a version that contains every entry committed before the request. */
+  @MessageId("raft.read_version")
   record ReadVersion() implements Request<ConfirmedVersion> {}
 
   /** A version, and the incarnations of the quorum that has confirmed it. */
   record ConfirmedVersion(long version, Set<Long> incarnations) {}
 
   /** To a follower: returns its incarnation, or fails if it knows of a later term. */
+  @MessageId("raft.confirm_leader")
   record ConfirmLeader(long term) implements Request<Long> {}
 
   /** Returns a member's leader, or else its own id. Fails unless the member takes part in Raft. */
+  @MessageId("raft.get_leader")
   record GetLeader() implements Request<String> {}
 
   private final Transport transport;

@@ -3,8 +3,9 @@ package dev.trivet.catalog.raft;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -55,12 +56,15 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
   }
 
   /** A serialized Ratis request. The response is the serialized reply. */
+  @MessageId("raft.raft_message")
   record RaftMessage(Operation operation, byte[] protobuf) implements Request<byte[]> {}
 
   /** From the leader: returns whether the follower is still handling a leader's message. */
+  @MessageId("raft.check_write")
   record CheckWrite() implements Request<Boolean> {}
 
   /** From a candidate: returns whether the voter is still handling a request for its vote. */
+  @MessageId("raft.check_vote")
   record CheckVote() implements Request<Boolean> {}
 
   private static final int CHECKS_PER_TIMEOUT = 8;

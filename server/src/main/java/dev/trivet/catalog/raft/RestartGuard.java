@@ -3,11 +3,12 @@ package dev.trivet.catalog.raft;
 import dev.trivet.catalog.raft.HistoryGuard.LogSummary;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class RestartGuard {
   }
 
   /** Fails if the receiver has another history than {@code log}. */
+  @MessageId("raft.get_log_position")
   record GetLogPosition(String nodeId, LogSummary log) implements Request<LogPosition> {}
 
   /** One term of one process. */

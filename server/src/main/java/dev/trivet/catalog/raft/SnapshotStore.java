@@ -2,8 +2,8 @@ package dev.trivet.catalog.raft;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Disk;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

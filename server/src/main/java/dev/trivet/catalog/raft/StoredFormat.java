@@ -2,7 +2,7 @@ package dev.trivet.catalog.raft;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Serialization;
+import dev.trivet.io.message.Serialization;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.CRC32C;

@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.admission;
 
-import dev.trivet.io.Request;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +35,7 @@ final class AdmissionMessages {
    *
    * @param leaderId the only coordinator whose reply the sender applies; null if it knows no leader
    */
+  @MessageId("admission.report")
   record Report(
       String coordinatorId,
       long incarnation,
@@ -53,5 +55,6 @@ final class AdmissionMessages {
       Map<Long, Double> ranks, Map<Long, Set<Long>> preemptibleIds, List<Long> lockHolderIds) {}
 
   /** Asks a coordinator to report at once, because the leader has new grants for it. */
+  @MessageId("admission.request_report")
   record RequestReport() implements Request<Boolean> {}
 }

@@ -10,7 +10,7 @@ import dev.trivet.coordinator.admission.AdmissionMessages.SuspectLock;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Priority;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.node.QueryPriority;

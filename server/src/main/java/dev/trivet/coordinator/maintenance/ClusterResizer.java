@@ -8,7 +8,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.table.ReplicaMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -8,13 +8,14 @@ import dev.trivet.catalog.SnapshotLeases.LeasedLoad;
 import dev.trivet.catalog.SnapshotLeases.Summary;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
-import dev.trivet.storage.StorageMessages.DeleteLoads;
-import dev.trivet.storage.StorageMessages.DiscardStagedRows;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.StorageMessages.DeleteLoads;
+import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
+import dev.trivet.storage.table.StoredLoad;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Collector {
   /** Asks a coordinator about its snapshots before {@code version}, and about its running loads. */
+  @MessageId("maintenance.get_activity")
   record GetActivity(long version, List<Long> runningLoadIds) implements Request<Activity> {}
 
   record Activity(Summary leases, List<Long> abandonedLoadIds, PinnedLoads pinnedLoads) {}

@@ -1,6 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.Comparator;
 import java.util.List;
 

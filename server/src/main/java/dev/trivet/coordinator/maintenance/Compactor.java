@@ -6,7 +6,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.StoredLoad;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
+import dev.trivet.io.message.Request;
 import dev.trivet.node.Node;
 import java.util.Collection;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.StorageMessages.CopySections;
-import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.storage.table.StorageMessages.CopySections;
+import dev.trivet.storage.table.StorageMessages.SectionSource;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;

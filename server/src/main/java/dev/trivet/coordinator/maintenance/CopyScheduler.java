@@ -3,7 +3,7 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.coordinator.maintenance.CopyPlan.Copy;
 import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
 import dev.trivet.io.Clock;
-import dev.trivet.storage.StorageMessages.SectionSource;
+import dev.trivet.storage.table.StorageMessages.SectionSource;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,8 +1,8 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.FileInventory;
-import dev.trivet.storage.StorageMessages.CheckFiles;
-import dev.trivet.storage.StorageMessages.LoadInventory;
+import dev.trivet.storage.table.FileInventory;
+import dev.trivet.storage.table.StorageMessages.CheckFiles;
+import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

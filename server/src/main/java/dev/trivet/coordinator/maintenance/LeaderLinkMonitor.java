@@ -5,7 +5,8 @@ import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.GetStatus;
 import dev.trivet.node.NodeMessages.Ping;
@@ -22,6 +23,7 @@ public final class LeaderLinkMonitor implements AutoCloseable {
   private static final int MAX_FAILED_CHECK_COUNT = 3;
 
   /** To a coordinator: returns whether {@code nodeId} leaves its ping unanswered. */
+  @MessageId("maintenance.is_cut_off")
   record IsCutOff(String nodeId) implements Request<Boolean> {}
 
   private final Node node;

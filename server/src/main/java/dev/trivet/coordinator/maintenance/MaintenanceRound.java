@@ -3,11 +3,11 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
-import dev.trivet.storage.StorageMessages.BeginRound;
-import dev.trivet.storage.StorageMessages.ConfirmLoad;
-import dev.trivet.storage.StorageMessages.LoadInventory;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
+import dev.trivet.storage.table.StorageMessages.BeginRound;
+import dev.trivet.storage.table.StorageMessages.ConfirmLoad;
+import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /**
  * The calls of one round to the workers. Its inventory ends every other round on each worker (see
- * {@link dev.trivet.storage.RoundFence}).
+ * {@link dev.trivet.storage.repair.RoundFence}).
  *
  * <p>A copy is given up only if the copies that replace it are confirmed in the same round, after
  * the whole inventory. Two rounds that overlap, whatever their catalog versions, thus cannot each

@@ -2,9 +2,9 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
-import dev.trivet.storage.HiddenColumn;
-import dev.trivet.storage.StorageMessages.Inventory;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.HiddenColumn;
+import dev.trivet.storage.table.StorageMessages.Inventory;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
-import dev.trivet.io.NodeRates;
+import dev.trivet.io.control.NodeRates;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -2,9 +2,10 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ record OpenRowChanges(Map<Long, Set<Long>> addressedLoadIds) {
   static final OpenRowChanges NONE = new OpenRowChanges(Map.of());
 
   /** Asks a coordinator for those of its transactions. */
+  @MessageId("maintenance.list_row_changes")
   record ListRowChanges() implements Request<OpenRowChanges> {}
 
   /** Leaves out those of a silent coordinator, which thus still prevent every merge of rows. */

@@ -6,9 +6,10 @@ import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
 import dev.trivet.coordinator.maintenance.PinnedLoads.PinnedLoad;
 import dev.trivet.coordinator.transaction.HostSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
-import dev.trivet.storage.ReplicaMap;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
+import dev.trivet.storage.table.ReplicaMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
  */
 final class PinnedRepairPlan {
   /** Tells a coordinator the new map of a load that is in no table. */
+  @MessageId("maintenance.move_pinned_load")
   record MovePinnedLoad(long loadId, ReplicaMap map) implements Request<Boolean> {}
 
   private final PinnedLoad load;

@@ -3,9 +3,10 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.coordinator.transaction.Transactions;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
-import dev.trivet.storage.StorageMessages.ListInventory;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
+import dev.trivet.storage.table.StorageMessages.ListInventory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 public record RetiringWorkers(Transport transport, List<String> coordinatorIds) {
 
   /** Asks a coordinator which of {@code nodeIds} its snapshots and open loads use. */
+  @MessageId("maintenance.find_used_workers")
   record FindUsedWorkers(List<String> nodeIds) implements Request<List<String>> {}
 
   static void registerHandler(Transport transport, RaftCatalog catalog, Transactions transactions) {

@@ -9,12 +9,13 @@ import dev.trivet.coordinator.maintenance.RestoreDetector.WorkerVerdict;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.CommitRecorder;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.PeriodicTask;
-import dev.trivet.storage.CatalogHistory;
-import dev.trivet.storage.StorageMessages.RecordHistory;
+import dev.trivet.storage.table.CatalogHistory;
+import dev.trivet.storage.table.StorageMessages.RecordHistory;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class RollbackGuard implements AutoCloseable {
   /** To a coordinator. */
+  @MessageId("maintenance.get_verification")
   record GetVerification() implements Request<Verification> {}
 
   record Verification(long incarnation, boolean verified, CatalogHistory history) {}

@@ -1,10 +1,10 @@
 package dev.trivet.coordinator.maintenance;
 
-import dev.trivet.storage.BucketSet;
-import dev.trivet.storage.ReplicaMap;
-import dev.trivet.storage.StorageMessages.DeleteSections;
-import dev.trivet.storage.StorageMessages.LoadInventory;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.BucketSet;
+import dev.trivet.storage.table.ReplicaMap;
+import dev.trivet.storage.table.StorageMessages.DeleteSections;
+import dev.trivet.storage.table.StorageMessages.LoadInventory;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import dev.trivet.catalog.Placement;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.Ping;

@@ -4,8 +4,9 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.AnnounceShutdown;
 import dev.trivet.node.NodeMessages.Ping;
@@ -31,6 +32,7 @@ public final class FailureDiagnoser {
   private static final int MAX_RECONNECT_RETRY_COUNT = 3;
 
   /** To another coordinator: returns the workers beyond {@code knownIds} that answer its ping. */
+  @MessageId("membership.find_other_workers")
   record FindOtherWorkers(Set<String> knownIds) implements Request<List<String>> {}
 
   private final Transport transport;

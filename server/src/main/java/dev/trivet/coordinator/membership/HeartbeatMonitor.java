@@ -1,15 +1,15 @@
 package dev.trivet.coordinator.membership;
 
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
-import dev.trivet.io.CongestionTimeout;
 import dev.trivet.io.Futures;
-import dev.trivet.io.NodeRates;
-import dev.trivet.io.Transport;
+import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.network.CongestionTimeout;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
 import dev.trivet.node.NodeMessages.WorkerDescription;
-import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.table.CatalogHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

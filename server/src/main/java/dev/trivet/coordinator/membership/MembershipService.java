@@ -2,9 +2,9 @@ package dev.trivet.coordinator.membership;
 
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.io.NodeRates;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.Transport;
+import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.CalibrateWorker;

@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.membership;
 
 import dev.trivet.io.Clock;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeMessages.ProbeRates;
 import java.time.Duration;
 import java.util.Collections;

@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.membership;
 
 import dev.trivet.io.Futures;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.node.PeriodicTask;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.trivet.coordinator.membership;
 
-import dev.trivet.io.NodeRates;
+import dev.trivet.io.control.NodeRates;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.NodeState;
-import dev.trivet.storage.CatalogHistory;
+import dev.trivet.storage.table.CatalogHistory;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.trivet.coordinator.membership;
 
-import dev.trivet.io.NodeRates;
+import dev.trivet.io.control.NodeRates;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeState;
 

@@ -1,6 +1,6 @@
 package dev.trivet.coordinator.query;
 
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.QueryMessages.GetReport;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.plan.WorkerReport;

@@ -21,7 +21,7 @@ import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics.RangeStatistics;
 import dev.trivet.plan.TaskLayout;
-import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.write.LoadTarget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

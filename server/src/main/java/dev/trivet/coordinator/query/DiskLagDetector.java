@@ -2,7 +2,7 @@ package dev.trivet.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.io.NodeRates;
+import dev.trivet.io.control.NodeRates;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.query;
 
 import dev.trivet.node.QueryMessages.LoadedRows;
-import dev.trivet.storage.LoadTarget;
+import dev.trivet.storage.write.LoadTarget;
 
 /** A load to which the workers may send a query's rows, in which case its result has none. */
 public interface ResultLoad {

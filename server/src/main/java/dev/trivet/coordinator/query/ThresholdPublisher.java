@@ -1,7 +1,7 @@
 package dev.trivet.coordinator.query;
 
 import dev.trivet.execution.pipeline.TopThreshold;
-import dev.trivet.io.Transport;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.QueryMessages.RaiseThreshold;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.WorkerProgress;

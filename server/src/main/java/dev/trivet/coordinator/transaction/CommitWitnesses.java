@@ -7,11 +7,12 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Request;
-import dev.trivet.io.Transport;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.Node;
-import dev.trivet.storage.StorageMessages.RecordHistory;
-import dev.trivet.storage.StorageMessages.RecordRemoval;
+import dev.trivet.storage.table.StorageMessages.RecordHistory;
+import dev.trivet.storage.table.StorageMessages.RecordRemoval;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ final class CommitWitnesses {
   private static final int FAILURE_TIMEOUT_COUNT = 2;
 
   /** To a coordinator: whether it has applied the entry, which it does after syncing it. */
+  @MessageId("transaction.has_entry")
   record HasEntry(long entryId) implements Request<Boolean> {}
 
   private final Node node;

@@ -4,7 +4,7 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Table;
 import dev.trivet.io.Clock;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.StoredLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;

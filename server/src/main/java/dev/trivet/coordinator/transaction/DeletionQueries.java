@@ -4,7 +4,9 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Table;
 import java.util.Map;
 
-/** Queries tables of {@link dev.trivet.storage.Deletions#LAYOUT}, which stay on the workers. */
+/**
+ * Queries tables of {@link dev.trivet.storage.table.Deletions#LAYOUT}, which stay on the workers.
+ */
 public interface DeletionQueries {
   /** Returns the count of the rows that {@code deletions} marks, by the id of their load. */
   Map<Long, Long> countRows(CatalogState state, Table deletions);

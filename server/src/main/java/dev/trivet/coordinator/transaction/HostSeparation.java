@@ -2,7 +2,7 @@ package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.Placement;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.storage.ReplicaMap;
+import dev.trivet.storage.table.ReplicaMap;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.storage.ReplicaMap;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.ReplicaMap;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.Map;
 
 /** Where loads are stored now. Their copies are leased until this is closed. */

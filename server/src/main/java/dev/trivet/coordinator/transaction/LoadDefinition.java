@@ -1,8 +1,8 @@
 package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.Table;
-import dev.trivet.storage.StoredColumns;
-import dev.trivet.storage.TableStatistics;
+import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.table.StoredColumns;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.Change;
-import dev.trivet.storage.ReplicaMap;
-import dev.trivet.storage.SampleBudget;
-import dev.trivet.storage.TableStatistics;
+import dev.trivet.storage.statistics.SampleBudget;
+import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.table.ReplicaMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

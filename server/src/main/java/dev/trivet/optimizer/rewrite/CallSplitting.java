@@ -3,7 +3,7 @@ package dev.trivet.optimizer.rewrite;
 import static dev.trivet.optimizer.rewrite.ExpressionSplitting.resolveCall;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.Constants;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;

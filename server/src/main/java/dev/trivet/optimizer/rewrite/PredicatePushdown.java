@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.expression.ExpressionProperties;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;

@@ -3,7 +3,7 @@ package dev.trivet.optimizer.rewrite;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.expression.Casts;
-import dev.trivet.expression.NumericMath;
+import dev.trivet.expression.value.NumericMath;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;

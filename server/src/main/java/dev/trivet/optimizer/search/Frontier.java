@@ -1,6 +1,6 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.Work;
 import java.util.ArrayList;

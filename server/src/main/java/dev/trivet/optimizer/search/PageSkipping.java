@@ -11,7 +11,7 @@ import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.table.TableLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package dev.trivet.optimizer.search;
 
-import dev.trivet.io.CacheRatios;
+import dev.trivet.io.control.CacheRatios;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.Tasks;

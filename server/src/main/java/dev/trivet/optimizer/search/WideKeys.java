@@ -1,7 +1,7 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.DecimalWords;
+import dev.trivet.expression.kernel.DecimalWords;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;

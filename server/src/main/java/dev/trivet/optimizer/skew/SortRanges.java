@@ -7,7 +7,7 @@ import static dev.trivet.plan.Expressions.getPhysicalValue;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
-import dev.trivet.expression.Constants;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.optimizer.estimate.ColumnEstimate;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;

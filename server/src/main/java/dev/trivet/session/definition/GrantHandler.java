@@ -6,7 +6,7 @@ import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import java.util.Collection;

@@ -7,7 +7,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.sql.ast.RoleName;
 import dev.trivet.sql.ast.Statement;
 import java.util.ArrayList;

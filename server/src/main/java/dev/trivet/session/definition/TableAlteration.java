@@ -12,7 +12,7 @@ import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.Alteration;
 import dev.trivet.sql.binder.TableDefinitions;
 import dev.trivet.sql.binder.ViewAnalyzer;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.List;
 
 /** One ALTER TABLE. A view that reads the table keeps its meaning, or the statement fails. */

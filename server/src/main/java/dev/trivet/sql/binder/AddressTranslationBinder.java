@@ -2,9 +2,9 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.Table;
 import dev.trivet.sql.parser.SqlParser;
-import dev.trivet.storage.HiddenColumn;
-import dev.trivet.storage.TableLayout;
-import dev.trivet.storage.TableStatistics;
+import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.table.HiddenColumn;
+import dev.trivet.storage.table.TableLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

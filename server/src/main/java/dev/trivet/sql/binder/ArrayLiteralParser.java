@@ -2,8 +2,8 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.SqlWhitespace;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.expression.value.SqlWhitespace;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.SqlException;
 import java.util.function.Consumer;

@@ -5,7 +5,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.Casts;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.Identifiers;

@@ -10,7 +10,7 @@ import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.planner.PlanBuilder;
-import dev.trivet.storage.TableLayout.ColumnLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.ArrayList;
 import java.util.List;
 

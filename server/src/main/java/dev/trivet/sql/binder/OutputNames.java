@@ -1,7 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
-import dev.trivet.expression.IntervalQualifier;
+import dev.trivet.expression.datetime.IntervalQualifier;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;

@@ -14,7 +14,7 @@ import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
-import dev.trivet.storage.HiddenColumn;
+import dev.trivet.storage.table.HiddenColumn;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;

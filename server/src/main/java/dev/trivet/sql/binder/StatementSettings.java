@@ -1,7 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.expression.Casts;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Expression;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody.SelectBlock;

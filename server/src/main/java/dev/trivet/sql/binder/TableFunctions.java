@@ -5,7 +5,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.aggregation.Signature;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;

@@ -5,7 +5,7 @@ import dev.trivet.expression.Casts;
 import dev.trivet.expression.ComparisonResolver;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.Functions;
-import dev.trivet.expression.IntervalQualifier;
+import dev.trivet.expression.datetime.IntervalQualifier;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.planner.PlanContext;

@@ -6,7 +6,7 @@ import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
-import dev.trivet.expression.Constants;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;

@@ -1,6 +1,6 @@
 package dev.trivet.sql.parser;
 
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.sql.SqlLimits;
 import java.util.Arrays;
 import org.antlr.v4.runtime.ParserRuleContext;

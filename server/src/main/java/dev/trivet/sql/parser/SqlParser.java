@@ -3,7 +3,7 @@ package dev.trivet.sql.parser;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.SqlState;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.QualifiedName;

@@ -4,7 +4,7 @@ import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getPosition;
 
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.IntervalQualifier;
+import dev.trivet.expression.datetime.IntervalQualifier;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;

@@ -3,7 +3,7 @@ package dev.trivet.sql.planner;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.expression.Functions;
-import dev.trivet.io.TimeSlice;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;

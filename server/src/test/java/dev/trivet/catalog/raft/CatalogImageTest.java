@@ -10,7 +10,7 @@ import dev.trivet.catalog.View;
 import dev.trivet.catalog.raft.CatalogEntry.Outcome;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
-import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.table.TableLayout;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package dev.trivet.catalog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.io.Disk;
+import dev.trivet.io.disk.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

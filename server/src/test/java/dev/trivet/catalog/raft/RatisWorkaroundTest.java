@@ -3,12 +3,12 @@ package dev.trivet.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.io.Credential;
-import dev.trivet.io.Disk;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Transport;
-import dev.trivet.io.TransportConfig;
-import dev.trivet.storage.CatalogHistory;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.network.Credential;
+import dev.trivet.io.network.Transport;
+import dev.trivet.io.network.TransportConfig;
+import dev.trivet.storage.table.CatalogHistory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

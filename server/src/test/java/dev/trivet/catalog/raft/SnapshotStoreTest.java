@@ -3,8 +3,8 @@ package dev.trivet.catalog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.io.Disk;
-import dev.trivet.io.DiskFault;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

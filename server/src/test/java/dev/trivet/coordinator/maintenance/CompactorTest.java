@@ -2,8 +2,8 @@ package dev.trivet.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.storage.BucketSet;
-import dev.trivet.storage.StoredLoad;
+import dev.trivet.storage.table.BucketSet;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

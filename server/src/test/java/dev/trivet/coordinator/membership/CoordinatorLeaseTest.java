@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.Placement;
-import dev.trivet.io.Transport;
-import dev.trivet.io.TransportConfig;
+import dev.trivet.io.network.Transport;
+import dev.trivet.io.network.TransportConfig;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Heartbeat;

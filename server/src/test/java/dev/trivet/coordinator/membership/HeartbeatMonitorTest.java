@@ -3,9 +3,9 @@ package dev.trivet.coordinator.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.trivet.io.NodeRates;
-import dev.trivet.io.Transport;
-import dev.trivet.io.TransportConfig;
+import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.network.Transport;
+import dev.trivet.io.network.TransportConfig;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Heartbeat;

@@ -2,7 +2,7 @@ package dev.trivet.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.io.NodeRates;
+import dev.trivet.io.control.NodeRates;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.TaskLayout;

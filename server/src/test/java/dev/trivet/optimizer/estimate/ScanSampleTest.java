@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.Constants;
 import dev.trivet.expression.Functions;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;

@@ -11,7 +11,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.sql.TestCatalogs;
 import dev.trivet.sql.TestSession;
 import dev.trivet.sql.ast.QualifiedName;
-import dev.trivet.storage.TableLayout;
+import dev.trivet.storage.table.TableLayout;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,0 @@
-package dev.trivet.io;
-
-/** Ends a {@link Transport#watchMessages} registration. Closing it again has no effect. */
-public interface MessageWatch extends AutoCloseable {
-  @Override
-  void close();
-}

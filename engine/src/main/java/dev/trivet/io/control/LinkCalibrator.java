@@ -1,0 +1,96 @@
+package dev.trivet.io.control;
+
+import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Reply;
+import dev.trivet.io.message.Request;
+import dev.trivet.io.network.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
+
+/** Times transfers to one peer. */
+final class LinkCalibrator {
+  private static final int FRAME_BYTES = 128 << 10;
+  private static final int MAX_FRAME_COUNT = 128;
+  private static final int MAX_IN_FLIGHT_COUNT = 32;
+  private static final int SAMPLE_COUNT = 3;
+
+  /** Long enough to exhaust a traffic shaper's burst, and to make a round trip negligible. */
+  private static final double MIN_TRANSFER_SECONDS = 0.1;
+
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(20);
+
+  /** Carries a payload that the peer discards. The response is its arrival time in nanoseconds. */
+  @MessageId("link.probe")
+  record Probe() implements Request<Long> {}
+
+  private final Transport transport;
+  private final Clock clock;
+  private final String peerNodeId;
+  private final IoAccount account = new IoAccount();
+  private final byte[] payload = new byte[FRAME_BYTES];
+
+  LinkCalibrator(Transport transport, Clock clock, String peerNodeId) {
+    this.transport = transport;
+    this.clock = clock;
+    this.peerNodeId = peerNodeId;
+  }
+
+  /** Returns the rate, and gives it to the link. */
+  double calibrateLink() {
+    double roundTripSeconds = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < SAMPLE_COUNT; i++) {
+      long startNanos = clock.getNanoTime();
+      Futures.await(transport.call(peerNodeId, new Probe()), PEER_TIMEOUT);
+      roundTripSeconds = Math.min(roundTripSeconds, clock.getSecondsSince(startNanos));
+    }
+    double rate = measureRate();
+    transport.getLink().setRoundTripSeconds(roundTripSeconds);
+    transport.getLink().setMeasuredRate(rate);
+    return rate;
+  }
+
+  private double measureRate() {
+    Futures.await(transport.call(peerNodeId, new Probe(), payload, account), PEER_TIMEOUT);
+    // A device that reports its busy time is measured by that, which a lack of CPU cannot distort.
+    if (account.getSendBusySeconds() > 0) {
+      return account.getSentBytes() / account.getSendBusySeconds();
+    }
+    int frameCount = 1;
+    double[] seconds = new double[SAMPLE_COUNT];
+    int sampleCount = 0;
+    while (sampleCount < SAMPLE_COUNT) {
+      seconds[sampleCount] = timeTransfer(frameCount);
+      if (seconds[sampleCount] < MIN_TRANSFER_SECONDS && frameCount < MAX_FRAME_COUNT) {
+        frameCount *= 2;
+        sampleCount = 0;
+      } else {
+        sampleCount++;
+      }
+    }
+    Arrays.sort(seconds);
+    return (double) frameCount * FRAME_BYTES / Math.max(seconds[SAMPLE_COUNT / 2], 1e-6);
+  }
+
+  /** Uses the peer's clock, from an extra first frame on, because replies queue behind its data. */
+  private double timeTransfer(int frameCount) {
+    List<CompletableFuture<Reply<Long>>> calls = new ArrayList<>();
+    for (int i = 0; i <= frameCount; i++) {
+      if (i >= MAX_IN_FLIGHT_COUNT) {
+        Futures.await(calls.get(i - MAX_IN_FLIGHT_COUNT), PEER_TIMEOUT);
+      }
+      calls.add(transport.call(peerNodeId, new Probe(), payload, account));
+    }
+    LongSummaryStatistics arrivals =
+        calls.stream()
+            .mapToLong(call -> Futures.await(call, PEER_TIMEOUT).response())
+            .summaryStatistics();
+    return (arrivals.getMax() - arrivals.getMin()) / 1e9;
+  }
+}

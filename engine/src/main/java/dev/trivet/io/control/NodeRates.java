@@ -1,0 +1,67 @@
+package dev.trivet.io.control;
+
+import dev.trivet.io.disk.Disk;
+import java.util.List;
+
+/**
+ * What a node's resources delivered when {@link RateCalibrator} used them.
+ *
+ * @param diskBytesPerSecond the sequential rate of each disk
+ * @param linkBytesPerSecond the rate of each direction
+ * @param coreCount the CPU seconds that the node obtained per second; below 1 on a shared host
+ * @param diskSeekSeconds the mean extra time of a disk request that does not continue the last one
+ * @param pageCacheSpeedup how many times faster than the disks the page cache has made recent reads
+ * @param bufferCache what the buffer cache has saved recent scans
+ */
+public record NodeRates(
+    List<Double> diskBytesPerSecond,
+    double linkBytesPerSecond,
+    double coreCount,
+    double diskSeekSeconds,
+    double pageCacheSpeedup,
+    CacheRatios bufferCache) {
+  /** Describes a node whose disks have no seek time and no page cache. */
+  public NodeRates(List<Double> diskBytesPerSecond, double linkBytesPerSecond, double coreCount) {
+    this(diskBytesPerSecond, linkBytesPerSecond, coreCount, 0, 1, CacheRatios.NONE);
+  }
+
+  /** Describes a node with the current rates of {@code disks}. */
+  public static NodeRates ofDisks(List<Disk> disks, double linkBytesPerSecond, double coreCount) {
+    return new NodeRates(
+        disks.stream().map(disk -> disk.getRates().bytesPerSecond()).toList(),
+        linkBytesPerSecond,
+        coreCount,
+        disks.stream().mapToDouble(disk -> disk.getRates().seekSeconds()).average().orElse(0),
+        disks.stream().mapToDouble(Disk::getPageCacheSpeedup).min().orElse(1),
+        CacheRatios.NONE);
+  }
+
+  public NodeRates withCoreCount(double newCoreCount) {
+    return new NodeRates(
+        diskBytesPerSecond,
+        linkBytesPerSecond,
+        newCoreCount,
+        diskSeekSeconds,
+        pageCacheSpeedup,
+        bufferCache);
+  }
+
+  public NodeRates withBufferCache(CacheRatios ratios) {
+    return new NodeRates(
+        diskBytesPerSecond,
+        linkBytesPerSecond,
+        coreCount,
+        diskSeekSeconds,
+        pageCacheSpeedup,
+        ratios);
+  }
+
+  /** Returns the bytes that one disk could read in the time of a seek. */
+  public double getSeekBytes() {
+    return diskSeekSeconds * getTotalDiskBytesPerSecond() / diskBytesPerSecond.size();
+  }
+
+  public double getTotalDiskBytesPerSecond() {
+    return diskBytesPerSecond.stream().mapToDouble(Double::doubleValue).sum();
+  }
+}

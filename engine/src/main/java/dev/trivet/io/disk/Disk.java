@@ -1,0 +1,467 @@
+package dev.trivet.io.disk;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.TokenBucket;
+import dev.trivet.io.Usage;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A data directory on its own device. Names are relative paths such as {@code loads/17.data}; the
+ * empty name is the root. Failures are UNDEFINED_FILE, DISK_FULL or IO_ERROR.
+ *
+ * <p>A file survives power loss after {@link DiskFile#sync} and {@link #syncDirectory}.
+ */
+public final class Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
+  private static final int SYNC_THREAD_COUNT = 2;
+  private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final String NO_SPACE_MESSAGE = "No space left on device";
+
+  interface SystemCall<T, E extends Exception> {
+    T run() throws E;
+  }
+
+  interface FileOperation<T> extends SystemCall<T, IOException> {}
+
+  /** A system call in progress, which writes back up to {@code syncBytes}. */
+  record RunningOperation(long id, long syncBytes) {}
+
+  private final Path root;
+  private final Clock clock;
+  private final DiskThrottle throttle;
+  private final DiskMeter meter = new DiskMeter(DiskMeter::readFetchedBytes);
+  private final DiskQueue queue;
+  private final ExecutorService syncExecutor = createExecutor("disk-sync", SYNC_THREAD_COUNT);
+  private final UnsyncedWrites unsyncedWrites = new UnsyncedWrites();
+  private final Set<RunningOperation> runningOperations = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastOperationId = new AtomicLong();
+  private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
+  private volatile Runnable rootCheck = () -> {};
+  private volatile DiskFault fault = DiskFault.NONE;
+  private volatile long maxFreeBytes = Long.MAX_VALUE;
+
+  /** Opens or creates an unthrottled disk. */
+  public Disk(Path root) {
+    this(root, Clock.getSystemClock(), TokenBucket.UNLIMITED, 0);
+  }
+
+  /** Opens or creates a disk whose reads and writes share {@code bytesPerSecond}. */
+  public Disk(Path root, Clock clock, long bytesPerSecond, long seekBytes) {
+    this.root = root.toAbsolutePath().normalize();
+    this.clock = clock;
+    throttle = new DiskThrottle(seekBytes, clock.getNanoTime());
+    throttle.setRate(bytesPerSecond);
+    queue = new DiskQueue(clock, throttle, meter, createExecutor("disk-io", 1));
+    runOperation("create", "", () -> Files.createDirectories(this.root));
+    // This also hides the files that libraries create, and those of earlier releases.
+    runOperation(
+        "restrict access to",
+        "",
+        () ->
+            Files.setPosixFilePermissions(this.root, PosixFilePermissions.fromString("rwx------")));
+  }
+
+  public Path getRoot() {
+    return root;
+  }
+
+  public DiskThrottle getThrottle() {
+    return throttle;
+  }
+
+  /** Returns the totals since the start. */
+  public Usage getUsage() {
+    return meter.getUsage();
+  }
+
+  /** Returns the device's rates: calibrated, and then tracked from the transfers that reach it. */
+  public DiskRates getRates() {
+    return meter.getRates();
+  }
+
+  /** Replaces the rates, until later transfers show others. */
+  public void setRates(DiskRates rates) {
+    meter.setRates(rates);
+  }
+
+  /** Returns how many times faster than the device the page cache has made recent reads. */
+  public double getPageCacheSpeedup() {
+    return meter.getPageCacheSpeedup();
+  }
+
+  /** Creates an empty file, and its directory if needed, in place of any file of that name. */
+  public DiskFile create(String name) {
+    return createFile(name, false);
+  }
+
+  /** Like {@link #create}, for aligned requests that each reach the device as they are. */
+  public DiskFile createUncached(String name) {
+    return createFile(name, true);
+  }
+
+  private DiskFile createFile(String name, boolean isUncached) {
+    rootCheck.run();
+    checkSpace(name);
+    createParentDirectory(name);
+    delete(name);
+    return runOperation(
+        "create",
+        name,
+        () -> new DiskFile(this, name, unsyncedWrites.onCreate(resolve(name)), isUncached));
+  }
+
+  /** Opens an existing file for reading. */
+  public DiskFile open(String name) {
+    return runOperation("open", name, () -> new DiskFile(this, name, null, false));
+  }
+
+  /** Like {@link #open}, but reads bypass the page cache if the file system allows that. */
+  public DiskFile openUncached(String name) {
+    return runOperation("open", name, () -> new DiskFile(this, name, null, true));
+  }
+
+  public boolean exists(String name) {
+    return trackOperation(0, () -> Files.exists(resolve(name)));
+  }
+
+  /** Returns the space that new files can use, or 0 if the disk cannot tell. */
+  public long getFreeBytes() {
+    return Math.min(maxFreeBytes, trackOperation(0, root.toFile()::getUsableSpace));
+  }
+
+  /** Injects a shortage of space: limits the result of {@link #getFreeBytes}, but not writes. */
+  public void setMaxFreeBytes(long maxFreeBytes) {
+    this.maxFreeBytes = maxFreeBytes;
+  }
+
+  public long getFileSize(String name) {
+    return runOperation("inspect", name, () -> Files.size(resolve(name)));
+  }
+
+  /** Deletes a file if it exists. Handles that are open can still read it. */
+  public void delete(String name) {
+    rootCheck.run();
+    runOperation("delete", name, () -> Files.deleteIfExists(resolve(name)));
+    unsyncedWrites.onDelete(resolve(name));
+  }
+
+  /**
+   * Deletes a file whose name is never used again. After a failure, the next successful call or
+   * {@link #retryDeletions} does.
+   */
+  public void discardFile(String name) {
+    try {
+      delete(name);
+      retryDeletions();
+    } catch (TrivetException e) {
+      LOG.warn("{}; it will be retried", e.getMessage());
+      undeletedNames.add(name);
+    }
+  }
+
+  /** Repeats the deletions of {@link #discardFile} that have failed. */
+  public void retryDeletions() {
+    for (String name : List.copyOf(undeletedNames)) {
+      try {
+        delete(name);
+        undeletedNames.remove(name);
+      } catch (TrivetException e) {
+        LOG.debug("{}; it will be retried", e.getMessage());
+      }
+    }
+  }
+
+  /** Deletes a directory and its contents, if it exists. */
+  public void deleteDirectory(String name) {
+    if (exists(name)) {
+      runOperation(
+              "list",
+              name,
+              () -> {
+                try (Stream<Path> paths = Files.walk(resolve(name))) {
+                  return paths.sorted(Comparator.reverseOrder()).toList();
+                }
+              })
+          .forEach(path -> delete(root.relativize(path).toString()));
+    }
+  }
+
+  /** Returns the size of every file on the disk. One that is deleted meanwhile counts as empty. */
+  public LongStream listFileSizes() {
+    return listSizesBelow(root.toFile());
+  }
+
+  private LongStream listSizesBelow(File file) {
+    File[] children = trackOperation(0, () -> Optional.ofNullable(file.listFiles())).orElse(null);
+    return children == null
+        ? LongStream.of(file.length())
+        : Stream.of(children).flatMapToLong(this::listSizesBelow);
+  }
+
+  /** Renames a file atomically, in place of any file named {@code newName}. */
+  public void rename(String name, String newName) {
+    rootCheck.run();
+    createParentDirectory(newName);
+    boolean replaced = exists(newName);
+    runOperation(
+        "rename",
+        name,
+        () -> Files.move(resolve(name), resolve(newName), StandardCopyOption.ATOMIC_MOVE));
+    unsyncedWrites.onRename(resolve(name), resolve(newName), replaced);
+  }
+
+  /** Returns the sorted names, without {@code directory}, of its entries; none if it is absent. */
+  public List<String> list(String directory) {
+    rootCheck.run();
+    if (!exists(directory)) {
+      return List.of();
+    }
+    return runOperation(
+        "list",
+        directory,
+        () -> {
+          try (Stream<Path> paths = Files.list(resolve(directory))) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+          }
+        });
+  }
+
+  /** Makes the creations, renames and deletions in {@code directory} durable. */
+  public void syncDirectory(String directory) {
+    syncPath(directory, () -> unsyncedWrites.onDirectorySync(resolve(directory)));
+  }
+
+  /** Makes the contents of a file durable, for a writer that bypasses this class. */
+  public void syncFile(String name) {
+    syncPath(name, () -> {});
+  }
+
+  private void syncPath(String name, Runnable onSynced) {
+    runSync(
+        name,
+        0,
+        () -> {
+          try (FileChannel channel = FileChannel.open(resolve(name))) {
+            channel.force(true);
+            onSynced.run();
+            return channel;
+          }
+        });
+  }
+
+  /** Returns the contents of a small file. */
+  public byte[] readFile(String name, IoAccount account) {
+    try (DiskFile file = open(name)) {
+      return file.read(0, Math.toIntExact(file.getSize()), account);
+    }
+  }
+
+  /** Sets the contents of a small file, atomically and durably. One thread at a time per name. */
+  public void replaceFile(String name, byte[] contents, IoAccount account) {
+    String temporaryName = name + ".tmp";
+    try (DiskFile file = create(temporaryName)) {
+      file.append(contents, account);
+      file.sync();
+    }
+    rename(temporaryName, name);
+    syncDirectory(getParentName(name));
+  }
+
+  /** Gives a file to the owner of the root, so that a node can use what another user wrote. */
+  public void copyRootOwner(String name) {
+    runOperation(
+        "change the owner of",
+        name,
+        () ->
+            Files.setAttribute(
+                resolve(name), "owner:owner", Files.getOwner(root), LinkOption.NOFOLLOW_LINKS));
+  }
+
+  /** Sets a check that precedes each listing, and each creation, rename and deletion of a file. */
+  public void setRootCheck(Runnable check) {
+    rootCheck = check;
+  }
+
+  /** Replaces the injected fault. */
+  public void setFault(DiskFault newFault) {
+    fault = newFault;
+  }
+
+  /** Throws the injected fault, if any, for a writer of {@code name} that bypasses this class. */
+  public void checkWritable(String name) {
+    checkSpace(name);
+    awaitEndOfStall();
+    runOperation("write", name, () -> name);
+  }
+
+  /** Simulates a power failure: this object fails, and whatever was not synced is lost. */
+  public void cutPower() {
+    fault = DiskFault.FAILED;
+    try {
+      unsyncedWrites.discard();
+    } catch (IOException e) {
+      throw translateError("revert", "", e);
+    }
+  }
+
+  DiskQueue getQueue() {
+    return queue;
+  }
+
+  UnsyncedWrites getUnsyncedWrites() {
+    return unsyncedWrites;
+  }
+
+  private void checkSpace(String name) {
+    if (fault == DiskFault.FULL) {
+      throw translateError("write", name, new IOException(NO_SPACE_MESSAGE + " (injected)"));
+    }
+  }
+
+  public Clock getClock() {
+    return clock;
+  }
+
+  Path resolve(String name) {
+    Path path = root.resolve(name).normalize();
+    if (!path.startsWith(root)) {
+      throw new IllegalArgumentException("file name \"" + name + "\" is outside " + root);
+    }
+    return path;
+  }
+
+  <T> T runOperation(String verb, String name, FileOperation<T> operation) {
+
+    try {
+      checkDevice();
+      T result = trackOperation(0, operation);
+      // An operation that overlaps a power failure must not report success.
+      try {
+        checkDevice();
+      } catch (IOException e) {
+        if (result instanceof DiskFile file) {
+          file.close();
+        }
+        throw e;
+      }
+      return result;
+    } catch (IOException e) {
+      throw translateError(verb, name, e);
+    } catch (UncheckedIOException e) {
+      throw translateError(verb, name, Objects.requireNonNull(e.getCause()));
+    }
+  }
+
+  List<RunningOperation> listRunningOperations() {
+    return List.copyOf(runningOperations);
+  }
+
+  /** Runs {@code systemCall} where the {@link DiskWatchdog} sees it. */
+  <T, E extends Exception> T trackOperation(long syncBytes, SystemCall<T, E> systemCall) throws E {
+    RunningOperation running = new RunningOperation(lastOperationId.incrementAndGet(), syncBytes);
+    runningOperations.add(running);
+    try {
+      return systemCall.run();
+    } finally {
+      runningOperations.remove(running);
+    }
+  }
+
+  TrivetException translateError(String verb, String name, IOException error) {
+    SqlState state =
+        error instanceof NoSuchFileException
+            ? SqlState.UNDEFINED_FILE
+            : error.toString().contains(NO_SPACE_MESSAGE) ? SqlState.DISK_FULL : SqlState.IO_ERROR;
+    return new TrivetException(
+        state, "could not " + verb + " " + resolve(name) + ": " + error, error);
+  }
+
+  void runSync(String name, long syncBytes, FileOperation<?> operation) {
+    var _ = runBlocking("sync", name, syncBytes, operation);
+  }
+
+  /** Runs a slow call on a platform thread, because it would stall a virtual thread's carrier. */
+  <T> T runBlocking(String verb, String name, long syncBytes, FileOperation<T> operation) {
+    awaitEndOfStall();
+    return Futures.await(
+        CompletableFuture.supplyAsync(
+            () -> trackOperation(syncBytes, () -> runOperation(verb, name, operation)),
+            syncExecutor));
+  }
+
+  /** Synchronized so that no thread uses a new directory before its own entry is durable. */
+  private synchronized void createParentDirectory(String name) {
+    String directory = getParentName(name);
+    if (!exists(directory)) {
+      if (!directory.isEmpty()) {
+        createParentDirectory(directory);
+      }
+      runOperation("create", directory, () -> Files.createDirectory(resolve(directory)));
+      syncDirectory(getParentName(directory));
+    }
+  }
+
+  private void awaitEndOfStall() {
+    trackOperation(
+        0,
+        () -> {
+          while (fault == DiskFault.STALLED) {
+            clock.sleep(STALL_POLL_INTERVAL);
+          }
+          return fault;
+        });
+  }
+
+  private void checkDevice() throws IOException {
+    if (fault == DiskFault.FAILED) {
+      throw new IOException("Input/output error (injected)");
+    }
+  }
+
+  private static String getParentName(String name) {
+    return Objects.toString(Path.of(name).getParent(), "");
+  }
+
+  private static ExecutorService createExecutor(String threadName, int threadCount) {
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            5,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(threadName).daemon().factory());
+    executor.allowCoreThreadTimeOut(true);
+    return executor;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.trivet.io.message;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamWriteConstraints;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.dataformat.smile.SmileFactory;
+import tools.jackson.dataformat.smile.SmileMapper;
+import tools.jackson.dataformat.smile.SmileWriteFeature;
+
+/**
+ * Records to and from Smile (binary JSON). Only record components are written. The reader names the
+ * expected type, so the input never chooses a class outside a sealed hierarchy.
+ */
+public final class Serialization {
+  private static final int MAX_NESTING_DEPTH = 4000;
+
+  /** The writer limits only the depth, so any other limit would refuse bytes that it wrote. */
+  private static final StreamReadConstraints READ_CONSTRAINTS =
+      StreamReadConstraints.builder()
+          .maxNestingDepth(MAX_NESTING_DEPTH)
+          .maxNameLength(Integer.MAX_VALUE)
+          .maxStringLength(Integer.MAX_VALUE)
+          .maxNumberLength(Integer.MAX_VALUE)
+          .build();
+
+  private static final SmileMapper MAPPER =
+      SmileMapper.builder(
+              SmileFactory.builder()
+                  .disable(SmileWriteFeature.ENCODE_BINARY_AS_7BIT)
+                  .streamReadConstraints(READ_CONSTRAINTS)
+                  .streamWriteConstraints(
+                      StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+                  .build())
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .changeDefaultVisibility(checker -> checker.withIsGetterVisibility(Visibility.NONE))
+          .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+          .build();
+
+  private Serialization() {}
+
+  public static byte[] toBytes(@Nullable Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** Omits the marked values that {@code sent} has seen. */
+  public static byte[] toBytes(Object value, Deduplicator sent) {
+    return MAPPER.writer().withAttribute(Deduplicator.class, sent).writeValueAsBytes(value);
+  }
+
+  /** Throws DATA_CORRUPTED if {@code bytes} do not encode a {@code type}. */
+  public static <T> T fromBytes(byte[] bytes, Class<T> type) {
+    return type.cast(fromBytes(bytes, MAPPER.constructType(type), null));
+  }
+
+  /** Takes the marked values that {@code bytes} omit from {@code received}. */
+  public static <T> T fromBytes(byte[] bytes, Class<T> type, Deduplicator received) {
+    return type.cast(fromBytes(bytes, MAPPER.constructType(type), received));
+  }
+
+  public static Object fromBytes(byte[] bytes, JavaType type, @Nullable Deduplicator received) {
+    try {
+      return received == null
+          ? MAPPER.readValue(bytes, type)
+          : MAPPER.readerFor(type).withAttribute(Deduplicator.class, received).readValue(bytes);
+    } catch (JacksonException e) {
+      if (e.getCause() instanceof Deduplicator.UnknownDigestException unknown) {
+        throw unknown;
+      }
+      throw new TrivetException(
+          SqlState.DATA_CORRUPTED,
+          "cannot decode " + type.getRawClass().getSimpleName() + ": " + e.getOriginalMessage(),
+          e);
+    }
+  }
+
+  /** Returns the type argument that {@code requestClass} gives to {@link Request}. */
+  public static JavaType getResponseType(Class<?> requestClass) {
+    return MAPPER.constructType(requestClass).findTypeParameters(Request.class)[0];
+  }
+}

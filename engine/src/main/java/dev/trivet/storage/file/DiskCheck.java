@@ -1,0 +1,17 @@
+package dev.trivet.storage.file;
+
+import dev.trivet.io.disk.Disk;
+
+/** Decides which disks may store table data. The defaults accept every disk. */
+public interface DiskCheck {
+  /** Blocks until the catalog has recorded the disks, and throws IO_ERROR after a timeout. */
+  default void awaitRecord() {}
+
+  /** Returns whether the last check refused {@code disk}. It does not block. */
+  default boolean isRefused(Disk disk) {
+    return false;
+  }
+
+  /** Throws IO_ERROR unless {@code disk} is on its recorded file system now. */
+  default void checkFileSystem(Disk disk) {}
+}

@@ -1,0 +1,4 @@
+/**
+ * Reads from the other replica, and the verification, copying, recovery and erasure of sections.
+ */
+package dev.trivet.storage.repair;

@@ -1,0 +1,148 @@
+package dev.trivet.storage.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.storage.file.Section;
+import dev.trivet.storage.file.Slice;
+import dev.trivet.storage.file.StripedFileReader;
+import dev.trivet.storage.format.ByteRange;
+import dev.trivet.storage.format.ChunkBlocks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads slices into one buffer: from one local file, or from other replicas if the worker lacks the
+ * sections, its read fails or its disks lag. Only the source of the bytes differs, so every row is
+ * still scanned once.
+ */
+final class BufferRead {
+  final int length;
+
+  private final ScanResources resources;
+  private final List<SliceRead> slices;
+  private final IoAccount account;
+  private final CompletableFuture<byte[]> buffer = new CompletableFuture<>();
+  private @Nullable CompletableFuture<Void> localRead;
+  private int usedSliceCount;
+
+  BufferRead(ScanResources resources, List<SliceRead> slices, IoAccount account) {
+    this.resources = resources;
+    this.slices = slices;
+    this.account = account;
+    usedSliceCount = slices.size();
+    int offset = 0;
+    for (SliceRead slice : slices) {
+      slice.setSource(this, offset);
+      offset += slice.length;
+    }
+    length = offset;
+  }
+
+  /** Without {@code files}, it avoids the local disks. */
+  void startRead(@Nullable StripedFileReader files) {
+    Section first = slices.getFirst().section.local();
+    if (first == null || files == null) {
+      startRemoteRead(null);
+      return;
+    }
+    List<ByteRange> ranges = new ArrayList<>();
+    slices.forEach(read -> read.slice.addRanges(requireNonNull(read.section.local()), ranges));
+    byte[] destination = resources.buffers().takeBuffer(length);
+    CompletableFuture<Void> read = files.readAsync(first.file(), ranges, destination, account);
+    localRead = read;
+    var _ =
+        read.whenComplete(
+            (_, error) -> {
+              if (error == null) {
+                buffer.complete(destination);
+              } else if (!buffer.isDone()) {
+                startRemoteRead(read.isCancelled() ? null : error);
+              }
+            });
+  }
+
+  /** Takes the bytes from other replicas, unless the local disks have delivered them. */
+  void cancelLocalRead() {
+    if (localRead != null) {
+      localRead.cancel(false);
+    }
+  }
+
+  /** Returns the verified blocks of {@code read}, from another replica if these are corrupt. */
+  ChunkBlocks awaitBlocks(SliceRead read) {
+    byte[] data = Futures.await(buffer);
+    try {
+      return read.slice.verifyBlocks(data, read.getSourceOffset());
+    } catch (TrivetException e) {
+      markCorrupt(read, e);
+      return read.slice.verifyBlocks(readFromReplica(List.of(read)), 0);
+    }
+  }
+
+  /** Ends the use of one slice, and returns whether it was the last. */
+  boolean releaseSlice() {
+    return --usedSliceCount == 0;
+  }
+
+  /** Recycles the buffer, or cancels the read, which would delay the next attempt or query. */
+  void close() {
+    buffer.cancel(false);
+    cancelLocalRead();
+    if (buffer.state() == CompletableFuture.State.SUCCESS) {
+      resources.buffers().recycleBuffer(buffer.resultNow());
+    }
+  }
+
+  private void startRemoteRead(@Nullable Throwable localError) {
+    var _ =
+        buffer.completeAsync(
+            () -> {
+              if (localError != null) {
+                slices.forEach(read -> markCorrupt(read, TrivetException.from(localError)));
+              }
+              return readFromReplicas();
+            },
+            Thread::startVirtualThread);
+  }
+
+  /** Uses a new buffer, because a canceled disk request may still write to the first. */
+  private byte[] readFromReplicas() {
+    byte[] destination = resources.buffers().takeBuffer(length);
+    Futures.awaitAll(
+        slices.stream()
+            .collect(Collectors.groupingBy(read -> read.section.location()))
+            .values()
+            .stream()
+            .map(reads -> Futures.supplyAsync(() -> copyFromReplica(reads, destination)))
+            .toList());
+    return destination;
+  }
+
+  private byte[] copyFromReplica(List<SliceRead> reads, byte[] destination) {
+    byte[] data = readFromReplica(reads);
+    int offset = 0;
+    for (SliceRead read : reads) {
+      System.arraycopy(data, offset, destination, read.getSourceOffset(), read.length);
+      offset += read.length;
+    }
+    return destination;
+  }
+
+  private byte[] readFromReplica(List<SliceRead> reads) {
+    List<Slice> sectionSlices = reads.stream().map(read -> read.slice).toList();
+    return resources
+        .replicas()
+        .readSlices(
+            reads.getFirst().section.location(), sectionSlices, account, buffer::isCancelled);
+  }
+
+  private void markCorrupt(SliceRead read, TrivetException error) {
+    resources.store().markCorrupt(requireNonNull(read.section.local()), error.getMessage());
+  }
+}

@@ -1,0 +1,158 @@
+package dev.trivet.storage.scan;
+
+import dev.trivet.storage.file.StripedFileReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Hands the pages of one scan to whichever lane asks, in stored order, and reads ahead of them. */
+public final class MorselQueue {
+  /** Each lane that shares a row group builds its decoding tables, at the cost of a few pages. */
+  private static final int MIN_MORSEL_PAGE_COUNT = 16;
+
+  /** Runs end where the planned row groups do, so those cover several read-ahead budgets. */
+  private static final int HORIZON_BUDGET_COUNT = 4;
+
+  /** The metadata of the planned row groups may take this fraction of the read-ahead budget. */
+  private static final double MAX_METADATA_FRACTION = 0.125;
+
+  /** The pages {@code rowGroup.pages[startIndex]} up to {@code rowGroup.pages[endIndex]}. */
+  record Morsel(RowGroupRead rowGroup, int startIndex, int endIndex) {}
+
+  private final RowGroupPlanner planner;
+  private final ReadAhead readAhead;
+  private final int laneCount;
+  private final long budgetBytes;
+  private final Deque<RowGroupRead> rowGroups = new ArrayDeque<>();
+  private final CompletableFuture<Void> scanEnd = new CompletableFuture<>();
+  private long metadataBytes;
+  private long pageCount;
+  private int openReaderCount;
+
+  /** Starts the first reads. */
+  public MorselQueue(
+      ScanRequest request,
+      int laneCount,
+      ScanResources resources,
+      ScanCounters counters,
+      CompletableFuture<Void> diskLag) {
+    this.laneCount = laneCount;
+    openReaderCount = laneCount;
+    budgetBytes = resources.buffers().getBudgetBytes();
+    planner = new RowGroupPlanner(request, resources, counters);
+    readAhead = new ReadAhead(resources, request.account());
+    if (diskLag.isDone()) {
+      readAhead.moveToReplicas();
+    }
+    try (StripedFileReader files = new StripedFileReader()) {
+      startReads(files);
+    } catch (RuntimeException e) {
+      readAhead.close(); // The caller has no reader to close, and the budget is shared.
+      throw e;
+    }
+    // diskLag outlives the scan. anyOf removes its reference to this queue once scanEnd completes.
+    var _ =
+        CompletableFuture.anyOf(diskLag, scanEnd)
+            .thenRun(
+                () -> {
+                  if (!scanEnd.isDone()) {
+                    Thread.startVirtualThread(this::moveToReplicas);
+                  }
+                });
+  }
+
+  /** Returns the next morsel, whose bytes may not have arrived yet, or null at the end. */
+  synchronized @Nullable Morsel takeMorsel() {
+    RowGroupRead rowGroup = findNextRowGroup();
+    if (rowGroup == null) {
+      return null;
+    }
+    try (StripedFileReader files = new StripedFileReader()) {
+      readAhead.requireRowGroup(rowGroup, files);
+      startReads(files);
+    }
+    // Morsels shrink toward the end, so that the lanes finish together.
+    return takePages(rowGroup, Math.max(MIN_MORSEL_PAGE_COUNT, 2 * pageCount / laneCount));
+  }
+
+  /** Releases the bytes of {@code morsel}, once no other lane uses its row group. */
+  synchronized void finishMorsel(Morsel morsel) {
+    RowGroupRead rowGroup = morsel.rowGroup;
+    rowGroup.finishedPageCount += morsel.endIndex - morsel.startIndex;
+    if (rowGroup.finishedPageCount == rowGroup.pages.length) {
+      readAhead.releaseRowGroup(rowGroup);
+    }
+  }
+
+  /** Is called once by each lane. The last call cancels the reads and releases all buffers. */
+  synchronized void closeReader() {
+    if (--openReaderCount == 0) {
+      readAhead.close();
+      rowGroups.clear();
+      scanEnd.complete(null);
+    }
+  }
+
+  private synchronized void moveToReplicas() {
+    readAhead.moveToReplicas();
+  }
+
+  /** Skips the row groups that filters have come to exclude since they were planned. */
+  private @Nullable RowGroupRead findNextRowGroup() {
+    while (true) {
+      if (rowGroups.isEmpty()) {
+        planRowGroups(true);
+      }
+      RowGroupRead next = rowGroups.peek();
+      if (next == null || next.takenPageCount > 0 || !planner.skipIfExcluded(next)) {
+        return next;
+      }
+      finishMorsel(takePages(next, next.pages.length));
+    }
+  }
+
+  private Morsel takePages(RowGroupRead rowGroup, long maxCount) {
+    int startIndex = rowGroup.takenPageCount;
+    rowGroup.takenPageCount = (int) Math.min(rowGroup.pages.length, startIndex + maxCount);
+    pageCount -= rowGroup.takenPageCount - startIndex;
+    if (rowGroup.takenPageCount == rowGroup.pages.length) {
+      metadataBytes -= rowGroups.remove().getMetadataBytes();
+    }
+    return new Morsel(rowGroup, startIndex, rowGroup.takenPageCount);
+  }
+
+  private void startReads(StripedFileReader files) {
+    do {
+      readAhead.startRuns(files);
+    } while (!readAhead.hasPendingSlices()
+        && 2 * metadataBytes < MAX_METADATA_FRACTION * budgetBytes
+        && planRowGroups(false));
+  }
+
+  /**
+   * Plans up to the horizon, but while all is cached only enough to keep the lanes busy. Returns
+   * whether it found a row group.
+   */
+  private boolean planRowGroups(boolean mayBlock) {
+    List<RowGroupRead> planned = new ArrayList<>();
+    long pendingBytes = 0;
+    RowGroupRead next;
+    while ((pendingBytes > 0 || rowGroups.size() <= laneCount)
+        && pendingBytes < HORIZON_BUDGET_COUNT * budgetBytes
+        && metadataBytes < MAX_METADATA_FRACTION * budgetBytes
+        && (next = planner.planNext(mayBlock && rowGroups.isEmpty())) != null) {
+      planned.add(next);
+      rowGroups.add(next);
+      metadataBytes += next.getMetadataBytes();
+      pageCount += next.pages.length;
+      for (SliceRead slice : next.slices) {
+        pendingBytes += slice.isPending ? slice.length : 0;
+      }
+    }
+    readAhead.addRowGroups(planned);
+    return !planned.isEmpty();
+  }
+}

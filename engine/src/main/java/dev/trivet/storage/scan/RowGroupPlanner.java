@@ -1,0 +1,152 @@
+package dev.trivet.storage.scan;
+
+import dev.trivet.io.cpu.TimeSlice;
+import dev.trivet.storage.file.Slice;
+import dev.trivet.storage.format.ColumnReference;
+import dev.trivet.storage.format.RowGroupIndex;
+import dev.trivet.storage.scan.ScanSections.ScanSection;
+import dev.trivet.storage.table.StoredColumns;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the row groups of a scan's sections, without the pages that filters exclude. */
+final class RowGroupPlanner {
+  private final ScanRequest request;
+  private final ScanResources resources;
+  private final ScanSections sections;
+  private final FilterChain filters;
+  private final ScanCounters counters;
+  private final @Nullable BufferCache cache;
+  private final BitSet usedColumns = new BitSet();
+  private final Deque<RowGroupView> rowGroups = new ArrayDeque<>();
+  private @Nullable CompletableFuture<DeletionBitmap> sectionDeletions;
+
+  RowGroupPlanner(ScanRequest request, ScanResources resources, ScanCounters counters) {
+    this.request = request;
+    this.resources = resources;
+    this.counters = counters;
+    cache = request.usesCache() ? resources.cache() : null;
+    sections = new ScanSections(request, resources.store(), resources.replicas());
+    filters = new FilterChain(request, request.filters());
+    IntStream.concat(
+            Arrays.stream(request.outputIndexes()),
+            request.filters().stream()
+                .flatMapToInt(filter -> Arrays.stream(filter.getColumnIndexes())))
+        .forEach(index -> usedColumns.set(request.columnIndexes()[index]));
+  }
+
+  /**
+   * Returns the next row group with a page that may match, or null at the end. Unless {@code
+   * mayBlock}, also returns null while the next section's index has not arrived.
+   */
+  @Nullable RowGroupRead planNext(boolean mayBlock) {
+    while (!rowGroups.isEmpty() || (sections.hasNext() && (mayBlock || sections.isNextReady()))) {
+      if (rowGroups.isEmpty()) {
+        TimeSlice.checkpoint();
+        startSection(sections.takeNext());
+      }
+      RowGroupView rowGroup = rowGroups.remove();
+      int[] pages = selectPages(rowGroup);
+      if (pages.length > 0) {
+        rowGroup.setDeletions(readDeletions(rowGroup));
+        return createRead(rowGroup.getSection(), rowGroup, pages);
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether filters now exclude all planned pages, and if so counts those as read. */
+  boolean skipIfExcluded(RowGroupRead rowGroup) {
+    long rowCount = 0;
+    for (int page : rowGroup.pages) {
+      if (filters.mayMatch(rowGroup.view, page)) {
+        return false;
+      }
+      rowCount += rowGroup.index.getPageRowCount(page);
+    }
+    counters.readRowCount().addAndGet(rowCount);
+    return true;
+  }
+
+  private void startSection(ScanSection section) {
+    sectionDeletions = null;
+    int startWord = 0;
+    for (RowGroupIndex index : section.index().readRowGroups()) {
+      rowGroups.add(new RowGroupView(request.table(), section, index, startWord));
+      startWord = rowGroups.getLast().getEndWord();
+    }
+  }
+
+  /** Reads a section's bitmap once, from its {@code first} to its last row group that may match. */
+  private @Nullable CompletableFuture<DeletionBitmap> readDeletions(RowGroupView first) {
+    if (sectionDeletions == null && first.getSection().load().deletions().rowCount() > 0) {
+      while (!rowGroups.isEmpty() && !mayMatch(rowGroups.getLast())) {
+        counters.plannedRowCount().addAndGet(rowGroups.removeLast().index.getRowCount());
+      }
+      int endWord = (rowGroups.isEmpty() ? first : rowGroups.getLast()).getEndWord();
+      sectionDeletions =
+          DeletionBitmap.startRead(
+              request, resources, first.getSection(), first.getPageWord(0), endWord);
+    }
+    return sectionDeletions;
+  }
+
+  private boolean mayMatch(RowGroupView rowGroup) {
+    return IntStream.range(0, rowGroup.index.getPageCount())
+        .anyMatch(page -> filters.mayMatch(rowGroup, page));
+  }
+
+  private int[] selectPages(RowGroupView view) {
+    RowGroupIndex rowGroup = view.index;
+    int[] pages = new int[rowGroup.getPageCount()];
+    int pageCount = 0;
+    long selectedRowCount = 0;
+    for (int page = 0; page < pages.length; page++) {
+      if (filters.mayMatch(view, page)) {
+        pages[pageCount++] = page;
+        selectedRowCount += rowGroup.getPageRowCount(page);
+      }
+    }
+    counters.selectedRowCount().addAndGet(selectedRowCount);
+    counters.plannedRowCount().addAndGet(rowGroup.getRowCount());
+    return Arrays.copyOf(pages, pageCount);
+  }
+
+  private RowGroupRead createRead(ScanSection section, RowGroupView rowGroup, int[] pages) {
+    int[] blocks = new int[pages.length + 1]; // The header comes first.
+    for (int index = 0; index < pages.length; index++) {
+      blocks[index + 1] = pages[index] + 1;
+    }
+    List<SliceRead> slices = new ArrayList<>();
+    for (int column : findColumns(rowGroup)) {
+      slices.add(new SliceRead(section, new Slice(rowGroup.index, column, blocks), cache));
+    }
+    return new RowGroupRead(section.location().bucket(), rowGroup, pages, slices);
+  }
+
+  /** Returns the stored indexes of the used columns and of those that they refer to. */
+  private int[] findColumns(RowGroupView rowGroup) {
+    BitSet columns = new BitSet();
+    for (int column = usedColumns.nextSetBit(0);
+        column >= 0;
+        column = usedColumns.nextSetBit(column + 1)) {
+      int storedIndex = rowGroup.findStoredIndex(column);
+      if (storedIndex == StoredColumns.ABSENT) {
+        continue;
+      }
+      columns.set(storedIndex);
+      ColumnReference reference = rowGroup.index.getChunk(storedIndex).reference();
+      if (reference.isPresent()) {
+        columns.set(reference.column());
+      }
+    }
+    return columns.stream().toArray();
+  }
+}

@@ -1,0 +1,32 @@
+package dev.trivet.storage.scan;
+
+import dev.trivet.io.IoAccount;
+import dev.trivet.storage.table.TableVersion;
+import java.util.List;
+
+/**
+ * What one scan reads. Rows come in no particular order.
+ *
+ * @param columnIndexes the table columns that the filters and outputs refer to by position
+ * @param outputIndexes the emitted columns, as indexes into {@code columnIndexes}
+ * @param batchRowCount the maximum row count of an emitted batch
+ * @param usesCache whether the scan reads and fills the worker's buffer cache
+ */
+public record ScanRequest(
+    TableVersion table,
+    int[] buckets,
+    int[] columnIndexes,
+    List<ScanFilter> filters,
+    int[] outputIndexes,
+    int batchRowCount,
+    boolean usesCache,
+    IoAccount account) {
+  /** Returns the table columns of {@code indexes}, which refer to {@link #columnIndexes}. */
+  int[] getTableColumns(int[] indexes) {
+    int[] columns = new int[indexes.length];
+    for (int i = 0; i < indexes.length; i++) {
+      columns[i] = columnIndexes[indexes[i]];
+    }
+    return columns;
+  }
+}

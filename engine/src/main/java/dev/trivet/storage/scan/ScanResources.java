@@ -1,0 +1,25 @@
+package dev.trivet.storage.scan;
+
+import dev.trivet.io.disk.Disk;
+import dev.trivet.storage.file.SectionStore;
+import dev.trivet.storage.repair.ReplicaReader;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What all scans of a worker share. */
+public record ScanResources(
+    SectionStore store,
+    List<Disk> disks,
+    ReplicaReader replicas,
+    BufferCache cache,
+    ScanBuffers buffers,
+    SharedDeletions deletions,
+    long scanId) {
+  private static final AtomicLong LAST_SCAN_ID = new AtomicLong();
+
+  /** Returns the resources of one scan or compaction, which reuses only its own deletion reads. */
+  public ScanResources withNewDeletions() {
+    return new ScanResources(
+        store, disks, replicas, cache, buffers, deletions, LAST_SCAN_ID.incrementAndGet());
+  }
+}

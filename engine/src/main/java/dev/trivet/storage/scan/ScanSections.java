@@ -1,0 +1,96 @@
+package dev.trivet.storage.scan;
+
+import dev.trivet.io.Futures;
+import dev.trivet.storage.file.Section;
+import dev.trivet.storage.file.SectionStore;
+import dev.trivet.storage.format.SectionIndex;
+import dev.trivet.storage.repair.ReplicaReader;
+import dev.trivet.storage.repair.ReplicaReader.RemoteSection;
+import dev.trivet.storage.repair.SectionLocation;
+import dev.trivet.storage.table.Deletions;
+import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableVersion;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sections that a scan must read: first the local ones, in file order so that small ones share
+ * a disk request, then those that the worker lacks.
+ */
+final class ScanSections {
+  private static final int MAX_PENDING_INDEX_COUNT = 16;
+
+  /** A section to scan; {@code local} is null if the worker lacks it. */
+  record ScanSection(
+      StoredLoad load, SectionLocation location, SectionIndex index, @Nullable Section local) {
+    long getSectionKey(TableVersion table) {
+      return Deletions.getSectionKey(location.bucket(), table.getReplicaMap(load).getBucketCount());
+    }
+  }
+
+  private final ScanRequest request;
+  private final ReplicaReader replicas;
+  private final Deque<ScanSection> localSections = new ArrayDeque<>();
+  private final Map<Long, StoredLoad> remoteLoads = new HashMap<>();
+  private final Deque<SectionLocation> missingSections = new ArrayDeque<>();
+  private final Deque<CompletableFuture<RemoteSection>> pendingIndexes = new ArrayDeque<>();
+
+  ScanSections(ScanRequest request, SectionStore store, ReplicaReader replicas) {
+    this.request = request;
+    this.replicas = replicas;
+    int[] buckets = Arrays.stream(request.buckets()).sorted().toArray();
+    String owner = "table \"" + request.table().tableName() + "\"";
+    for (StoredLoad load : request.table().loads()) {
+      for (int bucket : request.table().findStoredBuckets(load, buckets)) {
+        var location =
+            new SectionLocation(
+                owner, load.loadId(), bucket, request.table().getReplicas(load, bucket));
+        addSection(load, location, store.findSection(load.loadId(), bucket));
+      }
+    }
+    requestIndexes();
+  }
+
+  boolean hasNext() {
+    return !localSections.isEmpty() || !pendingIndexes.isEmpty();
+  }
+
+  /** Returns whether {@link #takeNext} would return at once. */
+  boolean isNextReady() {
+    return !localSections.isEmpty()
+        || pendingIndexes.element().state() == CompletableFuture.State.SUCCESS;
+  }
+
+  ScanSection takeNext() {
+    if (!localSections.isEmpty()) {
+      return localSections.remove();
+    }
+    RemoteSection remote = Futures.await(pendingIndexes.remove());
+    requestIndexes();
+    StoredLoad load = Objects.requireNonNull(remoteLoads.get(remote.location().loadId()));
+    return new ScanSection(load, remote.location(), remote.index(), null);
+  }
+
+  private void addSection(StoredLoad load, SectionLocation location, @Nullable Section local) {
+    if (local == null) {
+      missingSections.add(location);
+      remoteLoads.put(load.loadId(), load);
+    } else {
+      localSections.add(new ScanSection(load, location, local.index(), local));
+    }
+  }
+
+  private void requestIndexes() {
+    while (!missingSections.isEmpty() && pendingIndexes.size() < MAX_PENDING_INDEX_COUNT) {
+      SectionLocation location = missingSections.remove();
+      pendingIndexes.add(
+          Futures.supplyAsync(() -> replicas.readIndex(location, request.account())));
+    }
+  }
+}

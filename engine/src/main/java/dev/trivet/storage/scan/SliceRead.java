@@ -1,0 +1,82 @@
+package dev.trivet.storage.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.storage.file.Slice;
+import dev.trivet.storage.format.ChunkBlocks;
+import dev.trivet.storage.repair.SectionLocation;
+import dev.trivet.storage.scan.BufferCache.ChunkKey;
+import dev.trivet.storage.scan.ScanSections.ScanSection;
+import org.jspecify.annotations.Nullable;
+
+/** A slice that a scan needs: found in the cache, or else a part of a {@link BufferRead}. */
+final class SliceRead {
+  final ScanSection section;
+  final Slice slice;
+  final int length;
+  final @Nullable PackedChunk packedChunk;
+
+  /** The scan's slice that a disk reaches next without a seek. */
+  @Nullable SliceRead successor;
+
+  /** The fraction of the scan's budget for a run that starts here. */
+  double budgetFraction;
+
+  /** Whether the slice is needed, not cached and not yet requested. */
+  boolean isPending;
+
+  private final @Nullable BufferCache cache;
+  private @Nullable ChunkBlocks blocks;
+  private @Nullable BufferRead source;
+  private int sourceOffset;
+
+  SliceRead(ScanSection section, Slice slice, @Nullable BufferCache cache) {
+    this.section = section;
+    this.slice = slice;
+    this.cache = cache;
+    length = slice.getLength();
+    BufferCache.Hit hit =
+        cache == null ? null : cache.findBlocks(createKey(), slice.blocks(), length);
+    blocks = hit == null ? null : hit.blocks();
+    packedChunk = hit == null ? null : hit.packedChunk();
+    isPending = blocks == null;
+  }
+
+  /** Marks this slice as requested. Unlinking keeps it from retaining later slices' buffers. */
+  @Nullable SliceRead takeSuccessor() {
+    SliceRead next = successor;
+    successor = null;
+    isPending = false;
+    return next;
+  }
+
+  int getSourceOffset() {
+    return sourceOffset;
+  }
+
+  void setSource(BufferRead read, int offset) {
+    source = read;
+    sourceOffset = offset;
+  }
+
+  @Nullable BufferRead getSource() {
+    return source;
+  }
+
+  /** Waits for the blocks. The first lane that asks verifies them. */
+  synchronized ChunkBlocks awaitBlocks() {
+    if (blocks == null) {
+      blocks = requireNonNull(source).awaitBlocks(this);
+      if (cache != null) {
+        cache.addBlocks(createKey(), slice.getChunk(), blocks);
+      }
+    }
+    return blocks;
+  }
+
+  private ChunkKey createKey() {
+    SectionLocation location = section.location();
+    return new ChunkKey(
+        location.loadId(), location.bucket(), slice.rowGroup().getNumber(), slice.column());
+  }
+}

@@ -1,0 +1,268 @@
+package dev.trivet.storage.write;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.BatchSizes;
+import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.Vector;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.cpu.TimeSlice;
+import dev.trivet.io.network.Transport;
+import dev.trivet.storage.file.BackgroundAccounts;
+import dev.trivet.storage.statistics.StatisticsCollector;
+import dev.trivet.storage.write.BucketPartitioner.Partitions;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Sends rows of one load to the replicas of their buckets. A load may have many writers, each used
+ * by one thread. A writer continues while each of its buckets has a replica that works, and names
+ * the failed nodes in its summary.
+ */
+public final class LoadWriter implements BatchSink {
+  /** With 1,920 buckets, this gives batches of about 250 rows of a typical fact table. */
+  public static final int DEFAULT_BUFFER_BYTES = 64 << 20;
+
+  /** A worker holds several copies of a row while it encodes it. */
+  private static final int MAX_ROW_BYTES = 4 << 20;
+
+  /** A larger buffer would not give larger batches, and would leave the CPU cache. */
+  private static final int MAX_BUFFERED_ROWS_PER_BUCKET = AppendRows.MAX_BATCH_ROW_COUNT * 3 / 4;
+
+  /** The partitioner's memory for a row: its hash and its position. */
+  private static final int ROW_OVERHEAD_BYTES = 12;
+
+  private static final int TYPICAL_STRING_BYTES = 24;
+
+  /** The sketches of a column's statistics. */
+  private static final int BYTES_PER_COLUMN = 32 << 10;
+
+  /** The writer's arrays double as they grow, and it copies their rows into bucket order. */
+  private static final int BUFFER_COPY_COUNT = 3;
+
+  /** The source, the buffer and the messages may each hold a batch. */
+  private static final int BATCH_COPY_COUNT = 6;
+
+  private final Transport transport;
+  private final LoadTarget target;
+  private final List<DataType> types;
+  private final long bufferBytes;
+  private final long writerId = ThreadLocalRandom.current().nextLong();
+  private final IoAccount account = BackgroundAccounts.createForLoads();
+  private final Map<String, ReplicaSender> senders = new HashMap<>();
+  private final BucketPartitioner partitioner;
+  private final RowPermuter permuter = new RowPermuter();
+  private final StatisticsCollector statistics;
+  private final BatchBuilder buffer;
+  private final StagingEncoder encoder;
+  private final long[] bucketRowCounts;
+  private long bufferedBytes;
+  private boolean isFinished;
+  private boolean namesUnreachableWorkers = true;
+
+  /** Creates a writer that sends its rows whenever they take {@code bufferBytes} of memory. */
+  public LoadWriter(Transport transport, LoadTarget target, long bufferBytes) {
+    this.transport = transport;
+    this.target = target;
+    this.bufferBytes = bufferBytes;
+    types = target.layout().getTypes();
+    partitioner = new BucketPartitioner(target);
+    statistics = new StatisticsCollector(types);
+    buffer = new BatchBuilder(types);
+    encoder = new StagingEncoder(target.layout());
+    bucketRowCounts = new long[target.replicaMap().getBucketCount()];
+  }
+
+  /** A coordinator may itself be cut off. Its retry of the load names the workers that are down. */
+  public static LoadWriter createOnCoordinator(
+      Transport transport, LoadTarget target, long bufferBytes) {
+    LoadWriter writer = new LoadWriter(transport, target, bufferBytes);
+    writer.namesUnreachableWorkers = false;
+    return writer;
+  }
+
+  /** Returns the buffer that gives full batches for every bucket, within the default size. */
+  public static long getClientBufferBytes(LoadTarget target) {
+    long rowBytes =
+        ROW_OVERHEAD_BYTES
+            + target.layout().getTypes().stream()
+                .mapToLong(type -> Long.BYTES + (type.isString() ? TYPICAL_STRING_BYTES : 0))
+                .sum();
+    return Math.min(
+        DEFAULT_BUFFER_BYTES,
+        rowBytes * MAX_BUFFERED_ROWS_PER_BUCKET * target.replicaMap().getBucketCount());
+  }
+
+  /** Returns the heap that a writer with {@link #getClientBufferBytes} needs, with its messages. */
+  public static long estimateClientBytes(LoadTarget target) {
+    long bufferBytes = getClientBufferBytes(target) + MAX_ROW_BYTES;
+    long messageBytes =
+        Math.min(
+            (long) target.replicaMap().nodeIds().size() * ReplicaSender.MESSAGE_BYTES,
+            target.replicaMap().getReplicas(0).size() * bufferBytes);
+    return BUFFER_COPY_COUNT * bufferBytes
+        + ReplicaSender.MESSAGE_COPY_COUNT * messageBytes
+        + (long) BYTES_PER_COLUMN * target.layout().columns().size();
+  }
+
+  /** Returns the scope of the token with which a client may write to a load. */
+  public static String getTokenScope(long loadId) {
+    return "load-" + loadId;
+  }
+
+  /** Returns whether a restart or a broken connection has caused a worker's {@code failure}. */
+  public static boolean isTransient(TrivetException failure) {
+    return switch (failure.getSqlState()) {
+      case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, ADMIN_SHUTDOWN, SERIALIZATION_FAILURE -> true;
+      // The leader has aborted the load while its coordinator was cut off.
+      case OBJECT_NOT_IN_PREREQUISITE_STATE -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the error for a bucket that transient failures have cost its replicas. */
+  public static TrivetException createRetryError(LoadTarget target, int bucket, String details) {
+    return new TrivetException(
+        SqlState.SERIALIZATION_FAILURE,
+        "cannot load table \"%s\": restarts or broken connections interrupted every replica of bucket %d%s; retry the load"
+            .formatted(target.tableName(), bucket, details));
+  }
+
+  /** Returns the most memory that this writer holds between two batches. */
+  public long getRetainedBytes() {
+    return BUFFER_COPY_COUNT * bufferBytes + (long) BYTES_PER_COLUMN * types.size();
+  }
+
+  /** Returns the most memory that this writer needs while it accepts {@code batch}. */
+  public long getPeakBytes(Batch batch) {
+    long valueBytes = (long) batch.rowCount() * types.size() * Long.BYTES;
+    return getRetainedBytes()
+        + BATCH_COPY_COUNT * (BatchSizes.getMaxStringBytes(batch) + valueBytes);
+  }
+
+  @Override
+  public void accept(Batch batch) {
+    for (int column = 0; column < types.size(); column++) {
+      checkNotNull(column, batch.getColumn(column), batch.rowCount());
+      bufferedBytes += measureBytes(batch.getColumn(column), batch.rowCount());
+    }
+    bufferedBytes += (long) batch.rowCount() * ROW_OVERHEAD_BYTES;
+    TimeSlice.checkpoint();
+    buffer.append(batch);
+    if (bufferedBytes >= bufferBytes
+        || buffer.getRowCount() >= (long) bucketRowCounts.length * MAX_BUFFERED_ROWS_PER_BUCKET) {
+      flush();
+    }
+  }
+
+  /** Sends the remaining rows, and waits until the workers have staged all. */
+  @Override
+  public void finish() {
+    flush();
+    senders.values().forEach(ReplicaSender::awaitReply);
+    checkReplicas();
+    isFinished = true;
+  }
+
+  public WriteSummary getSummary() {
+    if (!isFinished) {
+      throw new IllegalStateException("the writer of load " + target.loadId() + " is not finished");
+    }
+    return new WriteSummary(bucketRowCounts, listFailures(), statistics.build());
+  }
+
+  private void checkNotNull(int column, Vector vector, int rowCount) {
+    boolean[] nulls = target.layout().columns().get(column).notNull() ? vector.nulls() : null;
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      if (nulls[row]) {
+        target.checkNullable(column);
+      }
+    }
+  }
+
+  private static long measureBytes(Vector vector, int rowCount) {
+    long bytes = (long) rowCount * Long.BYTES;
+    if (vector instanceof ByteStringVector strings) {
+      for (int row = 0; row < rowCount; row++) {
+        bytes += strings.getEnd(row) - strings.getStart(row);
+      }
+    }
+    return bytes;
+  }
+
+  private void flush() {
+    if (buffer.getRowCount() == 0) {
+      return;
+    }
+    Batch batch = buffer.build();
+    Partitions partitions = partitioner.partition(batch);
+    statistics.add(batch, partitions.keyHashes());
+    int[] starts = permuter.groupRows(batch, partitions.buckets(), bucketRowCounts.length);
+    for (int i = 0; i < bucketRowCounts.length; i++) {
+      int bucket = i;
+      encoder.encodeRange(
+          batch, starts[i], starts[i + 1], (summary, bytes) -> sendBatch(bucket, summary, bytes));
+    }
+    senders.values().forEach(ReplicaSender::flush);
+    buffer.clear();
+    bufferedBytes = 0;
+    checkReplicas();
+  }
+
+  private void sendBatch(int bucket, BatchSummary summary, byte[] bytes) {
+    if (bytes.length > MAX_ROW_BYTES) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a row of table \"%s\" has %d bytes, which exceeds the limit of %d"
+              .formatted(target.tableName(), bytes.length, MAX_ROW_BYTES));
+    }
+    for (String nodeId : target.replicaMap().getReplicas(bucket)) {
+      senders
+          .computeIfAbsent(
+              nodeId, _ -> new ReplicaSender(transport, nodeId, target.loadId(), writerId, account))
+          .addBatch(bucket, summary, bytes);
+    }
+    bucketRowCounts[bucket] += summary.rowCount();
+  }
+
+  private Map<String, String> listFailures() {
+    Map<String, String> failures = new TreeMap<>();
+    senders.forEach(
+        (nodeId, sender) -> {
+          TrivetException failure = sender.getFailure();
+          if (failure != null) {
+            failures.put(nodeId, failure.getMessage());
+          }
+        });
+    return failures;
+  }
+
+  /** Throws if a bucket with rows has lost all its replicas. */
+  private void checkReplicas() {
+    Map<String, String> failures = listFailures();
+    for (int bucket = 0; !failures.isEmpty() && bucket < bucketRowCounts.length; bucket++) {
+      List<String> nodeIds = target.replicaMap().getReplicas(bucket);
+      if (bucketRowCounts[bucket] > 0 && failures.keySet().containsAll(nodeIds)) {
+        failures.keySet().retainAll(nodeIds);
+        ReplicaSender sender = requireNonNull(senders.get(nodeIds.getFirst()));
+        TrivetException failure = requireNonNull(sender.getFailure());
+        if (isTransient(failure)) {
+          throw createRetryError(target, bucket, namesUnreachableWorkers ? " " + failures : "");
+        }
+        throw new TrivetException(
+            failure.getSqlState(),
+            "cannot load table \"%s\": every replica of bucket %d failed: %s"
+                .formatted(target.tableName(), bucket, failures));
+      }
+    }
+  }
+}

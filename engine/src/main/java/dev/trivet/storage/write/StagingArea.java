@@ -1,0 +1,140 @@
+package dev.trivet.storage.write;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.encoding.ByteInput;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.storage.file.DiskSet;
+import dev.trivet.storage.file.StorageMemory;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The unsealed loads of one worker. They share a fifth of its memory and spill beyond that. None
+ * survives a restart; the seal then fails its row count check.
+ */
+public final class StagingArea {
+
+  private static final int MAX_CLOSED_LOAD_COUNT = 1024;
+
+  /** While the pool is full, this much is staged all the same, to keep spill writes large. */
+  private static final int MIN_STAGED_REQUEST_COUNT = 16;
+
+  /** Spills start at this share of the limit, so that most appends never wait for one. */
+  private static final double SPILL_START_FRACTION = 0.9;
+
+  private final DiskSet disks;
+  private final Semaphore spillPermits;
+  private final StorageMemory memory;
+  private final IoAccount account;
+  private final AtomicLong stagedBytes = new AtomicLong();
+  private final Map<Long, StagedLoad> loads = new HashMap<>();
+  private final SequencedSet<Long> closedLoadIds = new LinkedHashSet<>();
+  private volatile boolean isPoolFull;
+
+  public StagingArea(DiskSet disks, StorageMemory memory, IoAccount account) {
+    this.disks = disks;
+    this.memory = memory;
+    spillPermits = new Semaphore(disks.getDisks().size(), true);
+    this.account = account;
+    disks
+        .getDisks()
+        .forEach(disk -> DiskSet.runCleanup(() -> disk.deleteDirectory(StagedLoad.DIRECTORY)));
+  }
+
+  /** Returns a load, which is empty at first. Throws if it was closed recently. */
+  public synchronized StagedLoad openLoad(long loadId) {
+    if (closedLoadIds.contains(loadId)) {
+      throw StagedLoad.createClosedError(loadId);
+    }
+    return loads.computeIfAbsent(
+        loadId, _ -> new StagedLoad(loadId, disks, account, this::addStagedBytes));
+  }
+
+  /**
+   * Stages the entries of a message. Blocks while it spills, which is the writer's backpressure.
+   */
+  public void appendRows(AppendRows request, byte[] payload) {
+    ByteInput input = new ByteInput(payload, 0);
+    while (input.getPosition() < payload.length) {
+      int bucket = input.readVarInt();
+      BatchSummary summary = BatchSummary.read(input);
+      int rowCount = summary.rowCount();
+      byte[] bytes = input.readBytes(input.readVarInt());
+      if (rowCount < 1
+          || rowCount > AppendRows.MAX_BATCH_ROW_COUNT
+          || new ByteInput(bytes, 0).readVarLong() != rowCount) {
+        throw new TrivetException(
+            SqlState.PROTOCOL_VIOLATION,
+            "a batch of load %d has the invalid row count %d"
+                .formatted(request.loadId(), rowCount));
+      }
+      addBatch(
+          openLoad(request.loadId()),
+          bucket,
+          new StagedBatch(request.writerId(), request.sequence(), summary, bytes));
+    }
+  }
+
+  public void addBatch(StagedLoad load, int bucket, StagedBatch batch) {
+    load.openBucket(bucket).addBatch(batch);
+    double usedFraction = getUsedFraction();
+    if (usedFraction > 1) {
+      Futures.acquirePermits(spillPermits, 1);
+    } else if (usedFraction <= SPILL_START_FRACTION || !spillPermits.tryAcquire()) {
+      return;
+    }
+    try {
+      // After a wait, spill only if still necessary, so that the other waiters can leave too.
+      if (usedFraction <= 1 || getUsedFraction() > 1) {
+        findLargestBucket().ifPresent(StagedBucket::spillBatches);
+      }
+    } finally {
+      spillPermits.release();
+    }
+  }
+
+  /** Discards a load's rows, and refuses those that are still in transit. */
+  public void closeLoad(long loadId) {
+    StagedLoad load;
+    synchronized (this) {
+      load = loads.remove(loadId);
+      closedLoadIds.add(loadId);
+      if (closedLoadIds.size() > MAX_CLOSED_LOAD_COUNT) {
+        closedLoadIds.removeFirst();
+      }
+    }
+    if (load != null) {
+      load.discard();
+    }
+  }
+
+  public synchronized List<Long> listLoadIds() {
+    return List.copyOf(loads.keySet());
+  }
+
+  private double getUsedFraction() {
+    long limitBytes = memory.getSizing().getStagingBytes();
+    long minBytes = (long) MIN_STAGED_REQUEST_COUNT * disks.getRequestBytes();
+    return (double) stagedBytes.get() / (isPoolFull ? Math.min(minBytes, limitBytes) : limitBytes);
+  }
+
+  private synchronized Optional<StagedBucket> findLargestBucket() {
+    return loads.values().stream()
+        .flatMap(load -> load.listBuckets().stream())
+        .max(Comparator.comparingLong(StagedBucket::getSpillWeight));
+  }
+
+  private void addStagedBytes(long bytes) {
+    stagedBytes.addAndGet(bytes);
+    isPoolFull = !memory.addBytes(bytes);
+  }
+}

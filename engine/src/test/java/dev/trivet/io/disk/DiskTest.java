@@ -1,0 +1,72 @@
+package dev.trivet.io.disk;
+
+import static dev.trivet.io.network.TransportTest.assertFailsWith;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.io.IoAccount;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskTest {
+  private final IoAccount account = new IoAccount();
+  @TempDir private Path directory;
+
+  @Test
+  void anInterruptedReadLeavesTheFileOpen() {
+    try (DiskFile file = new Disk(directory).create("a/b/data")) {
+      file.append(new byte[] {1, 2, 3}, account);
+      Thread.currentThread().interrupt();
+      assertFailsWith(SqlState.QUERY_CANCELED, () -> file.read(0, 3, account));
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(file.read(1, 2, account)).containsExactly(2, 3);
+      assertFailsWith(SqlState.DATA_CORRUPTED, () -> file.read(2, 2, account));
+    }
+  }
+
+  @Test
+  void refusesMissingFilesAndNamesOutsideTheRoot() {
+    Disk disk = new Disk(directory);
+    assertFailsWith(SqlState.UNDEFINED_FILE, () -> disk.open("absent"));
+    assertThatIllegalArgumentException().isThrownBy(() -> disk.open("../outside"));
+  }
+
+  @Test
+  void powerLossKeepsExactlyWhatWasSynced() {
+    Disk disk = new Disk(directory);
+    disk.replaceFile("loads/renamed", new byte[] {7}, account);
+    try (DiskFile partial = disk.create("loads/partial")) {
+      partial.append(new byte[] {1}, account);
+      partial.sync();
+      partial.append(new byte[] {2}, account);
+    }
+    disk.syncDirectory("loads");
+    disk.rename("loads/renamed", "loads/unsynced-name");
+    try (DiskFile unlisted = disk.create("loads/unlisted")) {
+      unlisted.sync();
+    }
+
+    disk.cutPower();
+
+    assertFailsWith(SqlState.IO_ERROR, () -> disk.open("loads/partial"));
+    Disk restarted = new Disk(directory);
+    assertThat(restarted.list("loads")).containsExactly("partial", "renamed");
+    assertThat(restarted.readFile("loads/partial", account)).containsExactly(1);
+    assertThat(restarted.readFile("loads/renamed", account)).containsExactly(7);
+  }
+
+  @Test
+  void aFullDiskRefusesWritesAndStillReadsAndDeletes() {
+    Disk disk = new Disk(directory);
+    try (DiskFile file = disk.create("data")) {
+      file.append(new byte[] {1}, account);
+      disk.setFault(DiskFault.FULL);
+      assertFailsWith(SqlState.DISK_FULL, () -> file.append(new byte[1], account));
+      assertThat(file.read(0, 1, account)).containsExactly(1);
+    }
+    disk.delete("data");
+    assertThat(disk.exists("data")).isFalse();
+  }
+}

@@ -1,0 +1,275 @@
+package dev.trivet.session.monitoring;
+
+import dev.trivet.catalog.AccessControl;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Table;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
+import dev.trivet.coordinator.maintenance.RetiringWorkers;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Futures;
+import dev.trivet.io.network.Transport;
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeMessages.GetStatus;
+import dev.trivet.node.NodeState;
+import dev.trivet.pgcatalog.CatalogRow;
+import dev.trivet.pgcatalog.CatalogSource;
+import dev.trivet.session.Services;
+import dev.trivet.session.SessionState;
+import dev.trivet.session.StatementContext;
+import dev.trivet.session.setting.Setting;
+import dev.trivet.session.setting.SettingDefinitions;
+import dev.trivet.storage.statistics.ColumnStatistics;
+import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableLayout;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Supplies the system tables with one statement's view of the session and the cluster. */
+public record SystemTables(StatementContext context) implements CatalogSource {
+  private static final long STATUS_TIMEOUT_MILLIS = 1000;
+
+  @Override
+  public CatalogSnapshot getSnapshot() {
+    return context.getSnapshot();
+  }
+
+  @Override
+  public AccessControl getAccess() {
+    return context.getAccess();
+  }
+
+  @Override
+  public String formatViewDefinition(View view) {
+    return context.formatViewDefinition(view);
+  }
+
+  @Override
+  public String getDatabaseName() {
+    return context.getDatabaseName();
+  }
+
+  @Override
+  public Stream<CatalogRow> getSettingRows() {
+    return SettingDefinitions.getAll().stream().map(this::describeSetting);
+  }
+
+  @Override
+  public List<DataType> getViewTypes(View view) {
+    return context
+        .findViewTypes(view)
+        .orElseGet(() -> Collections.nCopies(view.columnNames().size(), DataType.TEXT));
+  }
+
+  @Override
+  public Stream<CatalogRow> getSystemRows(String tableName) {
+    SessionState session = context.getSession();
+    User user = context.getRequester();
+    return switch (tableName) {
+      case "nodes" ->
+          Stream.concat(
+              describeCoordinators(session.getServices()), describeWorkers(session.getServices()));
+      case "worker_usage" -> WorkerUsageTable.readRows(session.getServices());
+      case "queries" ->
+          session
+              .manager()
+              .getClusterQueries()
+              .listQueries(user, QueryRecord.MAX_TEXT_LENGTH)
+              .stream()
+              .map(SystemTables::describeQuery);
+      case "query_operators" ->
+          session
+              .manager()
+              .getClusterQueries()
+              .listOperators(user)
+              .flatMap(QueryOperators::streamRows);
+      case "loads" -> streamVisibleLoads().map(SystemTables::describeLoad);
+      case "tables" ->
+          getSnapshot().getTables().stream()
+              .filter(getAccess()::hasAnyPrivilege)
+              .map(this::describeTable);
+      case "columns" ->
+          getSnapshot().getTables().stream()
+              .filter(table -> getAccess().hasPrivilege(table, Privilege.SELECT))
+              .flatMap(SystemTables::describeColumns);
+      default -> throw new IllegalArgumentException("no system table " + tableName);
+    };
+  }
+
+  private Stream<LoadRecord> streamVisibleLoads() {
+    boolean seesAll = getAccess().canReadAllTables();
+    Set<Long> tableIds =
+        getSnapshot().getTables().stream()
+            .filter(getAccess()::hasAnyPrivilege)
+            .map(Table::id)
+            .collect(Collectors.toSet());
+    return getSnapshot().getLoadRecords().stream()
+        .filter(load -> seesAll || tableIds.contains(load.tableId()));
+  }
+
+  private CatalogRow describeSetting(Setting setting) {
+    String value = context.getSession().settings().getValue(setting);
+    return new CatalogRow()
+        .setValue("name", setting.name())
+        .setValue("setting", value)
+        .setValue("boot_val", setting.defaultValue())
+        .setValue("source", value.equals(setting.defaultValue()) ? "default" : "session");
+  }
+
+  private static Stream<CatalogRow> describeCoordinators(Services services) {
+    return Futures.awaitAll(
+        services.coordinators().stream()
+            .map(address -> describeCoordinator(address, services.transport()))
+            .toList())
+        .stream();
+  }
+
+  private static CompletableFuture<CatalogRow> describeCoordinator(
+      NodeAddress address, Transport transport) {
+    return transport
+        .call(address.nodeId(), new GetStatus())
+        .orTimeout(STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        .thenApply(
+            status ->
+                describeNode(address, "coordinator", status.state())
+                    .setValue("is_leader", status.leader())
+                    .setValue("declared_failure_count", status.declaredFailureCount())
+                    .setValue("stall_count", status.stallCount()))
+        .exceptionally(_ -> describeNode(address, "coordinator", NodeState.UNREACHABLE));
+  }
+
+  private static CatalogRow describeNode(NodeAddress address, String role, NodeState state) {
+    return new CatalogRow()
+        .setValue("node_id", address.nodeId())
+        .setValue("role", role)
+        .setValue("host", address.host())
+        .setValue("port", address.port())
+        .setValue("state", formatName(state));
+  }
+
+  /** It reads this coordinator's own copy of the catalog, so that it needs no quorum. */
+  private static Stream<CatalogRow> describeWorkers(Services services) {
+    CatalogState catalog = services.catalog().getLocalState();
+    List<WorkerStatus> workers = KnownWorkers.listWorkers(services);
+    Set<String> spareIds =
+        workers.stream()
+            .map(WorkerStatus::getNodeId)
+            .filter(nodeId -> !catalog.usesWorker(nodeId))
+            .collect(Collectors.toCollection(HashSet::new));
+    spareIds.removeAll(
+        new RetiringWorkers(
+                services.transport(),
+                services.coordinators().stream().map(NodeAddress::nodeId).toList())
+            .findUsedWorkers(List.copyOf(spareIds)));
+    return workers.stream().map(worker -> describeWorker(worker, catalog, spareIds));
+  }
+
+  private static CatalogRow describeWorker(
+      WorkerStatus worker, CatalogState catalog, Set<String> spareIds) {
+    String nodeId = worker.getNodeId();
+    Placement placement = Objects.requireNonNull(catalog.placement());
+    String membership =
+        placement.isMember(nodeId) ? "member" : spareIds.contains(nodeId) ? "spare" : "retiring";
+    return describeNode(worker.address(), "worker", worker.state())
+        .setValue("membership", membership)
+        .setValue(
+            "has_foreign_files",
+            worker.state() == NodeState.FOREIGN || catalog.foreignNodeIds().contains(nodeId))
+        .setValue(
+            "bucket_count",
+            placement.replicas().stream().filter(ids -> ids.contains(nodeId)).count())
+        .setValue("lane_count", worker.laneCount())
+        .setValue("disk_count", worker.diskCount())
+        .setValue("memory_bytes", worker.memoryBytes())
+        .setValue("disk_bytes_per_second", worker.rates().getTotalDiskBytesPerSecond())
+        .setValue("disk_seek_seconds", worker.rates().diskSeekSeconds())
+        .setValue("link_bytes_per_second", worker.rates().linkBytesPerSecond());
+  }
+
+  private static CatalogRow describeQuery(QueryStatus query) {
+    return new CatalogRow()
+        .setValue("query_id", query.id())
+        .setValue("pid", query.processId())
+        .setValue("user_name", query.user())
+        .setValue("state", query.state())
+        .setValue("start_time", Instant.EPOCH.plus(query.startMicros(), ChronoUnit.MICROS))
+        .setValue("elapsed_seconds", query.elapsedSeconds())
+        .setValue("row_count", query.rowCount())
+        .setValue("query", query.text())
+        .setValue("error", query.error())
+        .setValue("coordinator_id", query.coordinatorId())
+        .setValue("progress", query.doneFraction());
+  }
+
+  private static CatalogRow describeLoad(LoadRecord load) {
+    return new CatalogRow()
+        .setValue("load_id", load.loadId())
+        .setValue("table_name", load.tableName())
+        .setValue("label", load.label())
+        .setValue("state", formatName(load.state()))
+        .setValue("row_count", load.rowCount())
+        .setValue("start_time", Instant.ofEpochMilli(load.startMillis()))
+        .setValue("coordinator_id", load.coordinatorId());
+  }
+
+  private CatalogRow describeTable(Table table) {
+    CatalogSnapshot snapshot = getSnapshot();
+    Predicate<StoredLoad> isPlaced =
+        load -> snapshot.getPlacement().isPlaced(load, snapshot.getState().getReplicaMap(load));
+    TableLayout layout = table.layout();
+    List<String> names = table.getColumnNames();
+    return new CatalogRow()
+        .setValue("table_name", table.name())
+        .setValue("distribution", formatName(layout.distribution()))
+        .setValue(
+            "distribution_key",
+            layout.keyIndexes().stream().map(names::get).collect(Collectors.joining(", ")))
+        .setValue(
+            "sort_column",
+            layout.sortIndex() == TableLayout.UNSORTED ? null : names.get(layout.sortIndex()))
+        .setValue("row_count", table.getRowCount())
+        .setValue("load_count", table.loads().size())
+        .setValue("moving_load_count", table.streamStoredLoads().filter(isPlaced.negate()).count())
+        .setValue("stored_bytes", table.getStoredBytes());
+  }
+
+  private static Stream<CatalogRow> describeColumns(Table table) {
+    return IntStream.range(0, table.layout().columns().size())
+        .mapToObj(index -> describeColumn(table, index));
+  }
+
+  private static CatalogRow describeColumn(Table table, int index) {
+    ColumnStatistics statistics = table.statistics().columns().get(index);
+    Integer reference = statistics.referenceIndex();
+    return new CatalogRow()
+        .setValue("table_name", table.name())
+        .setValue("column_number", index + 1)
+        .setValue("column_name", table.getColumnNames().get(index))
+        .setValue("null_count", statistics.nullCount())
+        .setValue("distinct_count", statistics.getDistinctCount())
+        .setValue("stored_bytes", statistics.storedBytes())
+        .setValue(
+            "reference_column", reference == null ? null : table.getColumnNames().get(reference));
+  }
+
+  private static String formatName(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+}

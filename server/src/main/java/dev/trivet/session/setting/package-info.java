@@ -1,0 +1,2 @@
+/** The settings of a session: their definitions, values and transactional changes. */
+package dev.trivet.session.setting;

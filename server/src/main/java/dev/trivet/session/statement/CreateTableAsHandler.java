@@ -1,0 +1,45 @@
+package dev.trivet.session.statement;
+
+import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.Table;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.session.StatementContext;
+import dev.trivet.session.definition.RelationChanges;
+import dev.trivet.session.monitoring.QueryRecord;
+import dev.trivet.session.result.Result;
+import dev.trivet.session.result.ResultColumn;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.binder.BoundQuery;
+import dev.trivet.sql.binder.TableDefinition;
+import dev.trivet.sql.binder.TableDefinitions;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** CREATE TABLE AS. */
+record CreateTableAsHandler(Statement.CreateTableAs create) implements StatementHandler {
+  @Override
+  public Result execute(StatementContext context, QueryRecord record) {
+    context.getSnapshot().checkNotBehind();
+    Transaction transaction = context.beginWrite("CREATE TABLE AS");
+    Optional<ObjectProperties> properties =
+        new RelationChanges(context, transaction)
+            .prepareCreation(create.table(), create.ifNotExists());
+    if (properties.isEmpty()) {
+      return Result.ofTag("CREATE TABLE AS");
+    }
+    BoundQuery query = context.createBinder().bindStoredQuery(create);
+    TableDefinition definition = TableDefinitions.define(create, query);
+    Table table = transaction.createTable(definition.name(), definition.layout(), properties.get());
+    LoadCommands loads = new LoadCommands(context, record);
+    return loads.finishLoad(
+        "SELECT " + loads.loadQuery(transaction, table, query, UnaryOperator.identity()));
+  }
+
+  @Override
+  public @Nullable List<ResultColumn> describeColumns(StatementContext context) {
+    QueryCommands.describeQuery(create.query(), context);
+    return null;
+  }
+}

@@ -1,0 +1,172 @@
+package dev.trivet.session.statement;
+
+import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.RowChecksum;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Bytes;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.io.message.Serialization;
+import dev.trivet.session.LoadTicket;
+import dev.trivet.session.Services;
+import dev.trivet.session.SessionState;
+import dev.trivet.session.StatementContext;
+import dev.trivet.session.result.Result;
+import dev.trivet.session.result.ResultColumn;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.WriteSummary;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The procedures with which {@code trivet load} writes straight to the workers, inside a
+ * transaction block. {@code trivet.begin_load(table)} returns a {@link LoadTicket}, or no row if
+ * the load label is already committed. {@code trivet.finish_load(summary)} takes the writers'
+ * {@link WriteSummary}. {@code trivet.record_checksum(checksum)} takes the {@link RowChecksum} of a
+ * labeled load, also of a skipped one, for which {@code trivet.describe_table(table)} returns the
+ * table's layout. All records travel as Base64.
+ */
+final class DirectLoads {
+  private static final String BEGIN_LOAD = "trivet.begin_load";
+  private static final String FINISH_LOAD = "trivet.finish_load";
+  private static final String RECORD_CHECKSUM = "trivet.record_checksum";
+  private static final String DESCRIBE_TABLE = "trivet.describe_table";
+  private static final List<ResultColumn> LAYOUT_COLUMNS =
+      List.of(ResultColumn.of("layout", DataType.TEXT));
+  private static final List<ResultColumn> TICKET_COLUMNS =
+      List.of(ResultColumn.of("ticket", DataType.TEXT));
+
+  /** {@code load} is null if it is skipped or finished. */
+  private record DirectLoad(
+      Transaction transaction, String label, Table table, @Nullable Load load) {}
+
+  private @Nullable DirectLoad open;
+
+  static @Nullable List<ResultColumn> describeCall(Statement.Call call, StatementContext context) {
+    bindArgument(call, context);
+    return switch (call.procedure().toString()) {
+      case BEGIN_LOAD -> TICKET_COLUMNS;
+      case DESCRIBE_TABLE -> LAYOUT_COLUMNS;
+      default -> null;
+    };
+  }
+
+  Result callProcedure(Statement.Call call, StatementContext context) {
+    Bytes argument = bindArgument(call, context);
+    String name = call.procedure().toString();
+    if (argument == null) {
+      throw new TrivetException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "the argument of " + name + " is NULL");
+    }
+    context.getSession().transaction().requireBlock(name);
+    Transaction transaction = context.beginWrite(name);
+    return switch (name) {
+      case BEGIN_LOAD -> beginLoad(resolveTable(argument, context), transaction, context);
+      case DESCRIBE_TABLE ->
+          Result.ofStrings(
+              "CALL",
+              LAYOUT_COLUMNS,
+              List.of(List.of(encodeRecord(resolveTable(argument, context).layout()))));
+      case RECORD_CHECKSUM -> recordChecksum(argument.data(), transaction, context.getSession());
+      default -> finishLoad(argument.data(), transaction);
+    };
+  }
+
+  private static Table resolveTable(Bytes tableName, StatementContext context) {
+    return context.resolveTable(new QualifiedName(null, tableName.toString(), 0), Privilege.INSERT);
+  }
+
+  private static @Nullable Bytes bindArgument(Statement.Call call, StatementContext context) {
+    String name = call.procedure().toString();
+    if (!List.of(BEGIN_LOAD, FINISH_LOAD, RECORD_CHECKSUM, DESCRIBE_TABLE).contains(name)
+        || call.arguments().size() != 1) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_FUNCTION,
+          "procedure %s with %d arguments does not exist".formatted(name, call.arguments().size()));
+    }
+    return context
+        .createBinder()
+        .bindConstant(call.arguments().getFirst(), DataType.TEXT)
+        .bytesValue();
+  }
+
+  private Result beginLoad(Table table, Transaction transaction, StatementContext context) {
+    String label = context.getSession().settings().getLoadLabel();
+    context.getSession().labelGuard().checkNotStale(label);
+    Optional<Load> load = LoadCommands.beginLoad(context, transaction, table);
+    open = new DirectLoad(transaction, label, table, load.orElse(null));
+    Services services = context.getSession().getServices();
+    return Result.ofStrings(
+        "CALL",
+        TICKET_COLUMNS,
+        load.map(begun -> List.of(encodeTicket(begun, services))).stream().toList());
+  }
+
+  private Result recordChecksum(byte[] encoded, Transaction transaction, SessionState session) {
+    if (open == null || !open.transaction().equals(transaction)) {
+      throw createOrderError(RECORD_CHECKSUM);
+    }
+    RowChecksum checksum = decodeRecord(encoded, RowChecksum.class, "checksum");
+    LoadCommands.recordRows(session, open.label(), open.table(), checksum);
+    return Result.ofTag("CALL");
+  }
+
+  private Result finishLoad(byte[] encodedSummary, Transaction transaction) {
+    if (open == null || open.load() == null || !open.transaction().equals(transaction)) {
+      throw createOrderError(FINISH_LOAD);
+    }
+    Load load = open.load();
+    open = new DirectLoad(transaction, open.label(), open.table(), null);
+    WriteSummary summary = decodeRecord(encodedSummary, WriteSummary.class, "summary");
+    checkStatistics(summary.statistics());
+    load.finish(summary);
+    return Result.ofTag("CALL");
+  }
+
+  private static TrivetException createOrderError(String procedureName) {
+    return new TrivetException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        procedureName + " must follow " + BEGIN_LOAD + " in the same transaction");
+  }
+
+  private static <T> T decodeRecord(byte[] encoded, Class<T> type, String description) {
+    try {
+      return Serialization.fromBytes(Base64.getDecoder().decode(encoded), type);
+    } catch (IllegalArgumentException error) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE, "the load " + description + " is not Base64", error);
+    }
+  }
+
+  private static String encodeRecord(Object value) {
+    return Base64.getEncoder().encodeToString(Serialization.toBytes(value));
+  }
+
+  /** A malformed sample or sketch in the catalog would fail the table's later loads and plans. */
+  private static void checkStatistics(TableStatistics statistics) {
+    try {
+      TableStatistics _ = statistics.merge(statistics);
+    } catch (RuntimeException error) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE, "the load summary has malformed statistics", error);
+    }
+  }
+
+  private static String encodeTicket(Load load, Services services) {
+    LoadTicket ticket =
+        new LoadTicket(
+            load.getTarget(),
+            services.membership().getWorkers().stream().map(WorkerStatus::address).toList(),
+            services.transport().issueToken(LoadWriter.getTokenScope(load.getTarget().loadId())));
+    return encodeRecord(ticket);
+  }
+}

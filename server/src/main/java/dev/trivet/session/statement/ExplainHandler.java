@@ -1,0 +1,81 @@
+package dev.trivet.session.statement;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.query.QueryRequest;
+import dev.trivet.coordinator.query.QueryResult;
+import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.explain.Explain;
+import dev.trivet.pgcatalog.PgType;
+import dev.trivet.plan.QueryStatistics;
+import dev.trivet.session.StatementContext;
+import dev.trivet.session.monitoring.QueryRecord;
+import dev.trivet.session.result.Result;
+import dev.trivet.session.result.ResultColumn;
+import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.binder.Binder;
+import dev.trivet.sql.binder.BoundQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** EXPLAIN. It needs the privileges of the {@code explained} statement. */
+record ExplainHandler(Statement.Explain explain, StatementHandler explained)
+    implements StatementHandler {
+  @Override
+  public Result execute(StatementContext context, QueryRecord record) {
+    if (explain.statement() instanceof Statement.ChangeRows change && !explain.analyze()) {
+      RowChangeCommands.Target target =
+          RowChangeCommands.Target.create(context, context.getResolver().getTable(change.table()));
+      return planQuery(
+          target.context(),
+          target.context().createBinder().bindRowChange(target.table(), change),
+          record);
+    }
+    BoundQuery query = bindExplained(context.createBinder());
+    if (!explain.analyze()) {
+      return planQuery(context, query, record);
+    }
+    try (QueryResult result = new QueryCommands(context, record).runQuery(query, null)) {
+      return formatPlan(result.getPlan(), result.getStatistics());
+    }
+  }
+
+  @Override
+  public List<ResultColumn> describeColumns(StatementContext context) {
+    explained.describeColumns(context);
+    return getColumns();
+  }
+
+  private Result planQuery(StatementContext context, BoundQuery query, QueryRecord record) {
+    QueryRequest request = QueryCommands.createRequest(context, query, null, record.getProgress());
+    return formatPlan(context.getSession().getServices().queryRunner().explain(request), null);
+  }
+
+  private BoundQuery bindExplained(Binder binder) {
+
+    return switch (explain.statement()) {
+      case Statement.Select select -> binder.bindQuery(select.query());
+      case Statement.Insert insert when !explain.analyze() -> binder.bindInsert(insert).query();
+      case Statement.CreateTableAs create when !explain.analyze() -> binder.bindStoredQuery(create);
+      default ->
+          throw new TrivetException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "EXPLAIN ANALYZE of a statement that writes is not supported");
+    };
+  }
+
+  private Result formatPlan(OptimizedPlan plan, @Nullable QueryStatistics statistics) {
+    List<String> lines =
+        explain.json()
+            ? List.of(Explain.toJson(plan, statistics))
+            : Explain.toText(plan, statistics);
+    return Result.ofStrings("EXPLAIN", getColumns(), lines.stream().map(List::of).toList());
+  }
+
+  private List<ResultColumn> getColumns() {
+    return List.of(
+        new ResultColumn(
+            "QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT, -1));
+  }
+}

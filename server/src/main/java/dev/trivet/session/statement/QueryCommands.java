@@ -1,0 +1,115 @@
+package dev.trivet.session.statement;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.query.QueryProgress;
+import dev.trivet.coordinator.query.QueryRequest;
+import dev.trivet.coordinator.query.QueryResult;
+import dev.trivet.coordinator.query.ResultLoad;
+import dev.trivet.node.ExecutionOptions;
+import dev.trivet.session.Services;
+import dev.trivet.session.StatementContext;
+import dev.trivet.session.monitoring.QueryRecord;
+import dev.trivet.session.result.ResultColumn;
+import dev.trivet.session.result.RowCursor;
+import dev.trivet.session.setting.SettingDefinitions;
+import dev.trivet.session.setting.Settings;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.binder.BoundQuery;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The steps that the handlers of statements with a query share. */
+record QueryCommands(StatementContext context, QueryRecord record) {
+  static List<ResultColumn> getColumns(BoundQuery query) {
+    return IntStream.range(0, query.names().size())
+        .mapToObj(
+            i ->
+                ResultColumn.of(
+                    query.names().get(i),
+                    query.resultColumns().get(i).type(),
+                    query.declaredTypes().get(i)))
+        .toList();
+  }
+
+  static List<ResultColumn> describeQuery(Query query, StatementContext context) {
+    return getColumns(context.createBinder().forDescription().bindQuery(query));
+  }
+
+  RowCursor openCursor(Query query) {
+    record.publish();
+    BoundQuery bound = context.createBinder().bindQuery(query);
+    QueryResult result = runQuery(bound, null);
+    result.releasePlan();
+    return new RowCursor(getColumns(bound), result, result.getReaderBytes());
+  }
+
+  /** Runs a query to its end. No error of the query can follow the result's first row. */
+  QueryResult runQuery(BoundQuery query, @Nullable ResultLoad load) {
+    record.publish();
+    context
+        .getSession()
+        .transaction()
+        .getTransaction()
+        .recordReads(query.relationIds(), context.getSnapshot());
+    QueryResult result = runWithGuardedRetry(query, load);
+    record.setRowCount(result.getRowCount());
+    return result;
+  }
+
+  /**
+   * Runs a query that serves the statement or its commit, and that {@code system.queries} omits.
+   */
+  static QueryResult runInternalQuery(
+      StatementContext context, BoundQuery query, @Nullable ResultLoad load) {
+    return runRequest(context, createRequest(context, query, load, new QueryProgress()));
+  }
+
+  static QueryResult runRequest(StatementContext context, QueryRequest request) {
+    Services services = context.getSession().getServices();
+    return new MovedReplicaRetry(services.queryRunner(), services.transactions()).runQuery(request);
+  }
+
+  /** After an error that a value caused, runs the plan that evaluates no unneeded row, if any. */
+  private QueryResult runWithGuardedRetry(BoundQuery query, @Nullable ResultLoad load) {
+    try {
+      return runRequest(context, createRequest(query, load));
+    } catch (TrivetException error) {
+      if (query.guardedQuery() == null) {
+        throw error;
+      }
+      return query
+          .guardedQuery()
+          .runAfterError(error, guarded -> runRequest(context, createRequest(guarded, load)));
+    }
+  }
+
+  private QueryRequest createRequest(BoundQuery query, @Nullable ResultLoad load) {
+    return createRequest(context, query, load, record.getProgress());
+  }
+
+  static QueryRequest createRequest(
+      StatementContext context,
+      BoundQuery query,
+      @Nullable ResultLoad load,
+      QueryProgress progress) {
+    Settings settings = context.getSession().settings();
+    return new QueryRequest(
+        query,
+        context.getSnapshot(),
+        settings.getPlannerSettings(),
+        new ExecutionOptions(
+            Integer.parseInt(settings.getValue(SettingDefinitions.BATCH_ROW_COUNT)),
+            Long.parseLong(settings.getValue(SettingDefinitions.QUERY_MEMORY_BYTES)),
+            settings.isOn(SettingDefinitions.BUFFER_CACHE),
+            settings.getValue(SettingDefinitions.SCHEDULING).equals("fair"),
+            Integer.parseInt(settings.getValue(SettingDefinitions.MIN_DIRECT_BLOCK_BYTES)),
+            ExecutionOptions.Compression.valueOf(
+                settings
+                    .getValue(SettingDefinitions.EXCHANGE_COMPRESSION)
+                    .toUpperCase(Locale.ROOT))),
+        progress,
+        load);
+  }
+}
