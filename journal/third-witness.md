@@ -10,7 +10,7 @@ each added a rule to that, and [bug 720](bug-720-redial-uses-stale-address.md) s
 | Class | Rule | Deleted |
 |---|---|---|
 | `CommitWitnesses` | A commit is acknowledged once two workers or all coordinators have its version. Otherwise it gives 08007. | Success with fewer records, or after a cancellation |
-| `CoordinatorLease` | A snapshot is used only with grants of the last 12 s from all coordinators or most workers. | |
+| `CoordinatorLease` | A snapshot is used only with grants of the last 12 s from all coordinators, most workers, or [all outside one host](bug-900-lost-host-ends-the-lease.md). | |
 | `CoordinatorFence` | A process is refused as soon as another has connected with its node id, whichever side dials. A separate connection asks the configured address. A newer process there replaces the older ones permanently, and all nodes are told. | The 6 s timer, the exemption of a dialed process, the disconnect and redial, the count of missed dials, and the rejection of dialers during a redial |
 
 The rule for commits covers loads too. Before, a load whose holders failed just after the commit was acknowledged with no record.

@@ -10,6 +10,7 @@ import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.node.PeriodicTask;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +19,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's right to serve. Two replaced processes are a Raft quorum, and cannot know that
- * they were replaced. So a coordinator also needs recent grants from all coordinators or from most
- * workers.
+ * they were replaced. So a coordinator also needs recent grants from all coordinators, from most
+ * workers, or from all workers outside one host if they are at least two. Two successors serve only
+ * after all workers but one have connected to them, so no two workers still grant to the old pair.
  *
  * <p>Nodes keep no connection with a replaced process, so any round trip is a grant. It counts from
  * the start of the round trip, on this process's clock, and ends with the connection. Workers grant
@@ -43,7 +46,7 @@ public final class CoordinatorLease implements AutoCloseable {
   private final Map<String, CompletableFuture<Boolean>> pendingPings = new ConcurrentHashMap<>();
   private final Map<String, Long> grantStartNanos = new HashMap<>();
 
-  /** Caches the result of {@link #getRemainingNanos}, which visits every worker. */
+  /** Caches the result of {@link #computeQuorumValue}, which visits every worker. */
   private long expiryNanos;
 
   /** Starts collecting grants. {@code placements} returns null while a new cluster has none. */
@@ -90,16 +93,19 @@ public final class CoordinatorLease implements AutoCloseable {
   private void awaitLease() {
     boolean isViewStable = false;
     while (!isHeld()) {
-      List<String> workerIds = listWorkers();
+      Placement placement = placements.get();
+      List<String> workerIds = placement == null ? List.of() : placement.getNodeIds();
       Set<String> answeredIds = pingUntilHeld(workerIds);
       List<String> missingIds = peerIds.stream().filter(id -> !answeredIds.contains(id)).toList();
       long workerCount = workerIds.stream().filter(answeredIds::contains).count();
-      if (!isHeld() && !missingIds.isEmpty() && 2 * workerCount <= workerIds.size()) {
+      boolean haveEnoughAnswered =
+          computeQuorumValue(placement, id -> answeredIds.contains(id) ? 1 : 0) > 0;
+      if (!isHeld() && !haveEnoughAnswered) {
         if (isViewStable) {
           throw new TrivetException(
               SqlState.CANNOT_CONNECT_NOW,
-              ("coordinator %s has no lease: it needs all coordinators or most workers, but"
-                      + " reaches neither %s nor more than %d of %d workers")
+              ("coordinator %s has no lease: it needs all coordinators, most workers, or all"
+                      + " workers outside one host and at least two, but reaches neither %s nor more than %d of %d workers")
                   .formatted(transport.getNodeId(), missingIds, workerCount, workerIds.size()));
         }
         membership.awaitStableView();
@@ -164,31 +170,41 @@ public final class CoordinatorLease implements AutoCloseable {
         return true;
       }
     }
-    List<String> workerIds = listWorkers();
+    Placement placement = placements.get();
     synchronized (this) {
       long nowNanos = getNanoTime.getAsLong();
+      long oldestStartNanos = nowNanos - durationNanos;
       long remainingNanos =
-          Math.max(
-              getRemainingNanos(peerIds, peerIds.size(), nowNanos),
-              getRemainingNanos(workerIds, workerIds.size() / 2 + 1, nowNanos));
+          computeQuorumValue(
+              placement,
+              id -> grantStartNanos.getOrDefault(id, oldestStartNanos) - oldestStartNanos);
       expiryNanos = nowNanos + remainingNanos;
       return remainingNanos > 0;
     }
   }
 
-  /** Returns for how long at least {@code grantCount} grants of {@code nodeIds} stay valid. */
-  private long getRemainingNanos(List<String> nodeIds, int grantCount, long nowNanos) {
-    long[] remainingNanos =
-        nodeIds.stream()
-            .mapToLong(id -> grantStartNanos.getOrDefault(id, nowNanos - durationNanos))
-            .map(startNanos -> startNanos + durationNanos - nowNanos)
-            .sorted()
-            .toArray();
-    return nodeIds.size() < grantCount ? 0 : remainingNanos[nodeIds.size() - grantCount];
-  }
-
-  private List<String> listWorkers() {
-    Placement placement = placements.get();
-    return placement == null ? List.of() : placement.getNodeIds();
+  /** Returns the largest value that all nodes of some set that suffices for the lease reach. */
+  private long computeQuorumValue(@Nullable Placement placement, ToLongFunction<String> getValue) {
+    long value = peerIds.stream().mapToLong(getValue).min().orElseThrow();
+    if (placement == null) {
+      return value;
+    }
+    List<Placement.Node> ascending =
+        placement.nodes().stream()
+            .sorted(Comparator.comparingLong(worker -> getValue.applyAsLong(worker.nodeId())))
+            .toList();
+    Placement.Node lowestOfMajority = ascending.get((ascending.size() - 1) / 2);
+    value = Math.max(value, getValue.applyAsLong(lowestOfMajority.nodeId()));
+    String excludedHost = ascending.getFirst().host();
+    List<Placement.Node> others =
+        ascending.stream().filter(worker -> !worker.host().equals(excludedHost)).toList();
+    // Successors do not wait for workers that have substitutes.
+    long awaitedCount =
+        others.stream()
+            .filter(worker -> !placement.replacedNodeIds().contains(worker.nodeId()))
+            .count();
+    return awaitedCount < 2
+        ? value
+        : Math.max(value, getValue.applyAsLong(others.getFirst().nodeId()));
   }
 }

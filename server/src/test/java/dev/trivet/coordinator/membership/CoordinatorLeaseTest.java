@@ -19,10 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node without an address fails every ping, so only its heartbeats can grant the lease. */
 @Timeout(60)
@@ -60,6 +63,32 @@ class CoordinatorLeaseTest {
 
       sendHeartbeats(500);
       advanceSeconds(2);
+
+      assertNoLease(lease);
+    }
+  }
+
+  /** Each letter is a worker's host. The first {@code runningCount} workers send heartbeats. */
+  @ParameterizedTest
+  @CsvSource({"bcaa, 2", "bbaa, 2", "bcaaa, 2", "bcdaaa, 3"})
+  void workersOutsideOneHostKeepTheLease(String hosts, int runningCount) {
+    try (CoordinatorLease lease = openLease(hosts.length(), hosts::charAt)) {
+      sendHeartbeats(runningCount);
+      sendHeartbeats(runningCount);
+      assertThatCode(lease.createSnapshotCheck()::run).doesNotThrowAnyException();
+
+      advanceSeconds(12);
+
+      assertNoLease(lease);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ba, 1", "baa, 1", "abaa, 2", "bcab, 2", "bcdaaa, 2"})
+  void singleWorkerOrMinorityWithFailuresOnTwoHostsGrantsNoLease(String hosts, int runningCount) {
+    try (CoordinatorLease lease = openLease(hosts.length(), hosts::charAt)) {
+      sendHeartbeats(runningCount);
+      sendHeartbeats(runningCount);
 
       assertNoLease(lease);
     }
@@ -111,10 +140,17 @@ class CoordinatorLeaseTest {
   }
 
   private CoordinatorLease openLease(int workerCount) {
+    return openLease(workerCount, index -> index);
+  }
+
+  private CoordinatorLease openLease(int workerCount, IntUnaryOperator getHostId) {
     Placement placement =
         Placement.create(
             IntStream.range(0, workerCount)
-                .mapToObj(index -> new Placement.Node("worker-" + index, "host-" + index, 1))
+                .mapToObj(
+                    index ->
+                        new Placement.Node(
+                            "worker-" + index, "host-" + getHostId.applyAsInt(index), 1))
                 .toList());
     return new CoordinatorLease(
         transport, monitor, List.of("a", "b", "c"), TIMING, () -> placement, nowNanos::get);
