@@ -52,6 +52,4 @@ each `GRANT` would then make every open write check again and repeat its commit.
 
 ## Left for later
 
-Relations are still keyed by their bare name in `CatalogState`, `DropView` and three preconditions, and a view's
-`dependencies` omit the schema. A second schema needs a qualified key there, and a setting in place of
-`NameResolver.SEARCH_PATH`. A lookup by id is a linear search: `GRANT ... ON ALL TABLES` of 2,000 relations takes 0.6 s.
+A lookup by id is a linear search: `GRANT ... ON ALL TABLES` of 2,000 relations takes 0.6 s.

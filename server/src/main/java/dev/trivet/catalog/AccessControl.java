@@ -22,10 +22,12 @@ public final class AccessControl {
    * @param visible its snapshot with the changes of its transaction
    * @param base its snapshot without them
    * @param latest the committed state at its start: {@code base}, except in REPEATABLE READ
+   * @param temporarySchemaId the id that the temporary schema of its session has or will have
    */
-  public record States(CatalogState visible, CatalogState base, CatalogState latest) {
+  public record States(
+      CatalogState visible, CatalogState base, CatalogState latest, long temporarySchemaId) {
     public static States of(CatalogState state) {
-      return new States(state, state, state);
+      return new States(state, state, state, ObjectIds.NONE);
     }
 
     boolean hasOldSnapshot() {
@@ -81,14 +83,32 @@ public final class AccessControl {
 
   /** SET ROLE does not end the restriction of a READ ONLY login. */
   public boolean hasPrivilege(CatalogObject object, Privilege privilege) {
-    return !(privilege.changesData() && isReadOnly(sessionUser))
+    return !(privilege.changesData() && isReadOnly(sessionUser) && !isSessionObject(object))
         && hasPrivilege(role.id(), object, privilege);
   }
 
   /** {@code roleId} may be {@link ObjectIds#PUBLIC_ROLE}. */
   public boolean hasPrivilege(long roleId, CatalogObject object, Privilege privilege) {
-    return evaluateRule(
-        roleId, object, (rights, version) -> rights.hasPrivilege(version, privilege));
+    // REASSIGN OWNED and DROP OWNED reach the temporary relations of other sessions.
+    return (privilege == Privilege.OWN || !isOtherSessionObject(object))
+        && evaluateRule(
+            roleId, object, (rights, version) -> rights.hasPrivilege(version, privilege));
+  }
+
+  /** Returns this session's temporary schema, if it exists. */
+  public Optional<Schema> findTemporarySchema() {
+    return states.visible.database().findSchema(states.temporarySchemaId);
+  }
+
+  /** Returns whether {@code object} is this session's temporary schema, or a relation in it. */
+  public boolean isSessionObject(CatalogObject object) {
+    return states.temporarySchemaId
+        == (object instanceof StoredRelation relation ? relation.getSchemaId() : object.id());
+  }
+
+  /** Returns whether {@code object} is another session's temporary schema, or a relation in one. */
+  public boolean isOtherSessionObject(CatalogObject object) {
+    return !isSessionObject(object) && states.visible.database().isTemporary(object);
   }
 
   /** See {@link RoleRights#findGrantorId}. */
@@ -99,6 +119,9 @@ public final class AccessControl {
 
   /** Returns whether {@code information_schema} and the {@code system} tables list the object. */
   public boolean hasAnyPrivilege(CatalogObject object) {
+    if (isOtherSessionObject(object)) {
+      return false;
+    }
     return hasPrivilege(object, Privilege.OWN)
         || object.getKind().getGrantablePrivileges().stream()
             .anyMatch(privilege -> hasPrivilege(object, privilege));

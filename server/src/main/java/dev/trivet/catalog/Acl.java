@@ -60,6 +60,14 @@ public record Acl(List<Grant> grants) {
     return new Acl(grants.stream().filter(grant -> grant.granteeId != roleId).toList());
   }
 
+  /** Keeps what other grantors have given to {@code roleId}. */
+  Acl removeGrantee(long roleId, long grantorId) {
+    return new Acl(
+        grants.stream()
+            .filter(grant -> grant.granteeId != roleId || grant.grantorId != grantorId)
+            .toList());
+  }
+
   /** Keeps the grants to which a chain of grant options leads from {@code ownerId}. */
   Acl removeAbandonedGrants(long ownerId) {
     Set<Grant> reached = new HashSet<>();

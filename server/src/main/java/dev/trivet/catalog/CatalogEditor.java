@@ -112,8 +112,8 @@ final class CatalogEditor {
       case Change.MoveReplicas move -> moveReplicas(move);
       case Change.CompactLoads compact -> compactLoads(compact);
       case Change.DeleteRows delete -> deleteRows(delete);
-      case Change.RenameTable(long tableId, String newName) ->
-          renameTable(getTable(tables, tableId), newName);
+      case Change.RenameTable(long tableId, long schemaId, String newName) ->
+          renameTable(getTable(tables, tableId), schemaId, newName);
       case Change.AddColumn add ->
           putTable(ColumnEdits.addColumn(getTable(tables, add.tableId()), add.column()));
       case Change.DropColumn(long tableId, int index) ->
@@ -131,7 +131,7 @@ final class CatalogEditor {
     SampleBudget.limitSamples(
         tables.values().stream().sorted(Comparator.comparingLong(Table::id)).toList(),
         Table::statistics,
-        (table, shrunk) -> tables.put(table.name(), table.withLoads(table.loads(), shrunk)));
+        (table, shrunk) -> tables.put(table.getKey(), table.withLoads(table.loads(), shrunk)));
     Set<Long> usedMapIds =
         tables.values().stream()
             .flatMap(Table::streamStoredLoads)
@@ -176,7 +176,7 @@ final class CatalogEditor {
   private static Set<Long> collectChangedLoadIds(
       Map<String, Table> tables, Map<String, Table> others) {
     return tables.values().stream()
-        .filter(table -> table != others.get(table.name()))
+        .filter(table -> table != others.get(table.getKey()))
         .flatMap(Table::streamStoredLoads)
         .map(StoredLoad::loadId)
         .collect(Collectors.toSet());
@@ -230,7 +230,7 @@ final class CatalogEditor {
 
   private void dropColumn(Table table, int columnIndex) {
     // An entry from before format 5 verifies no label, and must replay with its original outcome.
-    hasDeletedRows |= !verifiedLabels.isEmpty() && !table.loads().isEmpty();
+    hasDeletedRows |= !verifiedLabels.isEmpty() && hasPermanentRows(table);
     putTable(ColumnEdits.dropColumn(table, columnIndex));
   }
 
@@ -262,12 +262,17 @@ final class CatalogEditor {
 
   private void dropTable(Table table, boolean cascade) {
     objects.dropRelation(table, cascade);
-    hasDeletedRows |= !table.loads().isEmpty();
+    hasDeletedRows |= hasPermanentRows(table);
+  }
+
+  /** A load into a temporary table has no label, so it is never skipped. */
+  private boolean hasPermanentRows(Table table) {
+    return !table.loads().isEmpty() && !objects.database().isTemporary(table);
   }
 
   private void truncateTable(Table table) {
     boolean hasRows = !table.loads().isEmpty();
-    hasDeletedRows |= hasRows;
+    hasDeletedRows |= hasPermanentRows(table);
     putTable(
         table
             .withLoads(List.of(), table.statistics().scaleRows(0))
@@ -278,8 +283,18 @@ final class CatalogEditor {
   private void abortLoad(long loadId) {
     LoadRecord record = runningLoads.remove(loadId);
     if (record != null) {
-      loadHistory.add(record.withOutcome(LoadRecord.State.ABORTED, 0));
+      addToHistory(record.withOutcome(LoadRecord.State.ABORTED, 0));
     }
+  }
+
+  private void addToHistory(LoadRecord record) {
+    if (!isTemporary(record.tableId())) {
+      loadHistory.add(record);
+    }
+  }
+
+  private boolean isTemporary(long tableId) {
+    return objects.findRelation(tableId).filter(objects.database()::isTemporary).isPresent();
   }
 
   private void commitLoads(Change.CommitLoads commit) {
@@ -296,7 +311,7 @@ final class CatalogEditor {
         return;
       }
       runningLoads.remove(load.loadId());
-      loadHistory.add(record);
+      addToHistory(record);
       if (load.rowCount() > 0) {
         loads.add(marksRows ? assignLabelId(load, record) : load);
       }
@@ -332,7 +347,7 @@ final class CatalogEditor {
   }
 
   private void deleteRows(Change.DeleteRows delete) {
-    hasDeletedRows = true;
+    hasDeletedRows |= !isTemporary(delete.tableId());
     checkSkippedLoad();
     runningLoads.remove(delete.load().loadId());
     putLoads(
@@ -341,10 +356,14 @@ final class CatalogEditor {
   }
 
   /** To a transaction that has read {@code newName}, these are other rows. */
-  private void renameTable(Table table, String newName) {
-    objects.requireUnusedName(newName);
-    tables.remove(table.name());
-    putTable(table.withDefinition(newName, table.layout()).withRowsVersion(version));
+  private void renameTable(Table table, long schemaId, String newName) {
+    objects.requireUnusedName(schemaId, newName);
+    tables.remove(table.getKey());
+    putTable(
+        table
+            .withDefinition(newName, table.layout())
+            .withProperties(table.properties().withSchema(schemaId))
+            .withRowsVersion(version));
   }
 
   private void moveReplicas(Change.MoveReplicas move) {
@@ -368,7 +387,7 @@ final class CatalogEditor {
   }
 
   private void putTable(Table table) {
-    tables.put(table.name(), table);
+    tables.put(table.getKey(), table);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 public interface CatalogObjects {
   Database database();
 
+  /** By {@link StoredRelation#getKey}, as are {@link #views}. */
   Map<String, Table> tables();
 
   Map<String, View> views();
@@ -49,9 +50,18 @@ public interface CatalogObjects {
   }
 
   default Optional<StoredRelation> findRelation(long schemaId, String name) {
-    return Optional.<StoredRelation>ofNullable(tables().get(name))
-        .or(() -> Optional.ofNullable(views().get(name)))
-        .filter(relation -> relation.properties().schemaId() == schemaId);
+    String key = RelationKeys.createKey(schemaId, name);
+    return Optional.<StoredRelation>ofNullable(tables().get(key))
+        .or(() -> Optional.ofNullable(views().get(key)))
+        .filter(relation -> relation.getSchemaId() == schemaId);
+  }
+
+  /** Returns the relations of a schema, in order of name. */
+  default List<StoredRelation> listRelations(long schemaId) {
+    return streamRelations()
+        .filter(relation -> relation.getSchemaId() == schemaId)
+        .sorted(Comparator.comparing(StoredRelation::name))
+        .toList();
   }
 
   default Optional<User> findRole(long id) {
@@ -64,14 +74,14 @@ public interface CatalogObjects {
   }
 
   default Schema getSchema(StoredRelation relation) {
-    return (Schema) findObject(relation.properties().schemaId()).orElseThrow();
+    return database().findSchema(relation.getSchemaId()).orElseThrow();
   }
 
-  /** Returns the views that read {@code relationId} directly, in order of name. */
+  /** Returns the views that read {@code relationId} directly, in order of key. */
   default List<View> findDependents(long relationId) {
     return views().values().stream()
         .filter(view -> view.dependencyIds().contains(relationId))
-        .sorted(Comparator.comparing(View::name))
+        .sorted(Comparator.comparing(View::getKey))
         .toList();
   }
 

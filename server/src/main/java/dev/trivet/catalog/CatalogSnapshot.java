@@ -45,21 +45,21 @@ public final class CatalogSnapshot implements AutoCloseable {
             .map(StoredLoad::replicaMapId)
             .distinct()
             .collect(Collectors.toMap(id -> id, id -> ReplicaMap.of(id, placement.replicas())));
-    Map<String, Table> tablesByName =
-        tables.stream().collect(Collectors.toMap(Table::name, Function.identity()));
-    Map<String, View> viewsByName =
-        views.stream().collect(Collectors.toMap(View::name, Function.identity()));
+    Map<String, Table> tablesByKey =
+        tables.stream().collect(Collectors.toMap(Table::getKey, Function.identity()));
+    Map<String, View> viewsByKey =
+        views.stream().collect(Collectors.toMap(View::getKey, Function.identity()));
     CatalogState state =
         new CatalogState(
             0,
             CatalogHistory.EMPTY,
             List.of(),
             placement,
-            tablesByName,
+            tablesByKey,
             views.stream()
                 .collect(
                     Collectors.toMap(
-                        View::name, view -> view.resolveDependencies(tablesByName, viewsByName))),
+                        View::getKey, view -> view.resolveDependencies(tablesByKey, viewsByKey))),
             Map.of(),
             Database.INITIAL,
             replicaMaps,
@@ -99,14 +99,8 @@ public final class CatalogSnapshot implements AutoCloseable {
     }
   }
 
-  public Optional<Table> findTable(String name) {
-    return Optional.ofNullable(state.tables().get(name));
-  }
-
-  /** Throws if the catalog may be old, because a view can be read without any scan. */
-  public Optional<View> findView(String name) {
-    checkNotBehind();
-    return Optional.ofNullable(state.views().get(name));
+  public Optional<Table> findTable(String key) {
+    return Optional.ofNullable(state.tables().get(key));
   }
 
   /** Throws while a new cluster waits for its workers, because it has no users until then. */
@@ -119,7 +113,7 @@ public final class CatalogSnapshot implements AutoCloseable {
     return CatalogEditor.getTable(state.tables(), tableId);
   }
 
-  /** Returns the tables in order of name, as {@link #getViews} and {@link #getUsers} do. */
+  /** Returns the tables in order of key, as {@link #getViews} and {@link #getUsers} do. */
   public List<Table> getTables() {
     return getSortedValues(state.tables());
   }
@@ -199,8 +193,8 @@ public final class CatalogSnapshot implements AutoCloseable {
     }
   }
 
-  private static <T> List<T> getSortedValues(Map<String, T> valuesByName) {
-    return valuesByName.entrySet().stream()
+  private static <T> List<T> getSortedValues(Map<String, T> valuesByKey) {
+    return valuesByKey.entrySet().stream()
         .sorted(Map.Entry.comparingByKey())
         .map(Map.Entry::getValue)
         .toList();

@@ -193,7 +193,7 @@ public record CatalogState(
    */
   public CatalogState replaceTables(List<Table> newTables, List<ReplicaMap> addedMaps) {
     Map<String, Table> allTables = new HashMap<>(tables);
-    newTables.forEach(table -> allTables.put(table.name(), table));
+    newTables.forEach(table -> allTables.put(table.getKey(), table));
     Map<String, View> otherViews = new HashMap<>(views);
     otherViews.keySet().removeAll(allTables.keySet());
     Map<Long, ReplicaMap> allMaps = new HashMap<>(replicaMaps);

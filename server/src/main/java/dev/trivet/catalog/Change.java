@@ -67,6 +67,7 @@ public sealed interface Change {
 
   record CreateView(View view, boolean replace) implements Change {}
 
+  /** {@code name} is a key of {@link RelationKeys}. */
   record DropView(String name, boolean cascade) implements Change {}
 
   record PutUser(User user, boolean replace) implements Change {}
@@ -135,7 +136,12 @@ public sealed interface Change {
   record DeleteRows(long tableId, StoredLoad load, ReplicaMap replicas, Map<Long, Long> rowCounts)
       implements Change {}
 
-  record RenameTable(long tableId, String newName) implements Change {}
+  record RenameTable(long tableId, long schemaId, String newName) implements Change {
+    public RenameTable {
+      // Entries of formats 1 to 5 have none.
+      schemaId = schemaId == ObjectIds.NONE ? ObjectIds.PUBLIC_SCHEMA : schemaId;
+    }
+  }
 
   record AddColumn(long tableId, TableLayout.ColumnLayout column) implements Change {}
 

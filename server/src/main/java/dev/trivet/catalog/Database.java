@@ -5,6 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The cluster's only database. */
 public record Database(
@@ -28,7 +29,8 @@ public record Database(
                   ObjectIds.PUBLIC_SCHEMA,
                   Schema.PUBLIC_NAME,
                   ObjectProperties.createPublic(
-                      ObjectKind.SCHEMA, Privilege.USAGE, Privilege.CREATE))),
+                      ObjectKind.SCHEMA, Privilege.USAGE, Privilege.CREATE),
+                  null)),
           List.of());
 
   public static void checkName(String name) {
@@ -53,13 +55,37 @@ public record Database(
     return schemas.stream().filter(schema -> schema.name().equals(schemaName)).findAny();
   }
 
+  public Optional<Schema> findSchema(long schemaId) {
+    return schemas.stream().filter(schema -> schema.id() == schemaId).findAny();
+  }
+
+  /** Returns whether a stored schema or one of system tables has this name. */
+  public boolean hasSchema(String schemaName) {
+    return Schema.SYSTEM_NAMES.contains(schemaName) || findSchema(schemaName).isPresent();
+  }
+
+  /** Returns whether {@code object} is a temporary schema or a relation in one. */
+  public boolean isTemporary(CatalogObject object) {
+    return object instanceof Schema schema
+        ? schema.isTemporary()
+        : findSchema(object.properties().schemaId()).filter(Schema::isTemporary).isPresent();
+  }
+
+  /** Returns the properties of a schema that {@code ownerId} creates, with its default grants. */
+  public ObjectProperties createSchemaProperties(long ownerId) {
+    return createProperties(ObjectKind.SCHEMA, ObjectIds.NONE, ownerId);
+  }
+
   /** Returns the properties of a relation that {@code ownerId} creates, with its default grants. */
   public ObjectProperties createRelationProperties(long schemaId, long ownerId) {
-    DefaultAcl.Scope global = new DefaultAcl.Scope(ownerId, ObjectIds.NONE, ObjectKind.TABLE);
+    return createProperties(ObjectKind.TABLE, schemaId, ownerId);
+  }
+
+  private ObjectProperties createProperties(ObjectKind kind, long schemaId, long ownerId) {
+    DefaultAcl.Scope global = new DefaultAcl.Scope(ownerId, ObjectIds.NONE, kind);
     Acl acl =
         getDefaultAcl(global)
-            .addGrants(
-                getDefaultAcl(new DefaultAcl.Scope(ownerId, schemaId, ObjectKind.TABLE)).grants());
+            .addGrants(getDefaultAcl(new DefaultAcl.Scope(ownerId, schemaId, kind)).grants());
     ObjectProperties initial = ObjectProperties.of(schemaId, ownerId);
     return acl.hasSameGrants(global.createInitialAcl()) ? initial : initial.withAcl(acl);
   }
@@ -80,6 +106,24 @@ public record Database(
       entries.add(new DefaultAcl(scope, acl));
     }
     return new Database(id, name, properties, schemas, List.copyOf(entries));
+  }
+
+  Database addSchema(Schema added) {
+    return new Database(
+        id,
+        name,
+        properties,
+        Stream.concat(schemas.stream(), Stream.of(added)).toList(),
+        defaultAcls);
+  }
+
+  Database removeSchema(long schemaId) {
+    return new Database(
+        id,
+        name,
+        properties,
+        schemas.stream().filter(schema -> schema.id() != schemaId).toList(),
+        defaultAcls.stream().filter(entry -> entry.scope().schemaId() != schemaId).toList());
   }
 
   Database replaceSchema(Schema changed) {

@@ -5,13 +5,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A change of an object's name, owner, grants, members or comment. Each is a difference, so those
- * of concurrent transactions do not overwrite each other. The record names and components are the
- * format of the Raft log.
+ * A change of the schemas, or of an object's name, owner, grants, members or comment. Each is a
+ * difference, so those of concurrent transactions do not overwrite each other. The record names and
+ * components are the format of the Raft log.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface ObjectEdit {
-  record RenameView(long viewId, String newName) implements ObjectEdit {}
+  record RenameView(long viewId, long schemaId, String newName) implements ObjectEdit {}
+
+  record CreateSchema(Schema schema) implements ObjectEdit {}
+
+  /** Rejects the entry unless the schema still has {@code name}. */
+  record RenameSchema(long schemaId, String name, String newName) implements ObjectEdit {}
+
+  /** Rejects the entry unless the schema is empty and still has {@code name}. */
+  record DropSchema(long schemaId, String name) implements ObjectEdit {}
+
+  /** Drops those of the schemas that exist, with their relations. */
+  record DropTemporarySchemas(List<Long> schemaIds) implements ObjectEdit {}
 
   record SetOwner(long objectId, long ownerId) implements ObjectEdit {}
 
@@ -24,7 +35,8 @@ public sealed interface ObjectEdit {
   record EditDefaultAcl(DefaultAcl.Scope scope, AclEdit edit) implements ObjectEdit {}
 
   /**
-   * Removes a role's default privileges, and its grants on those of {@code objectIds} that exist.
+   * Removes a role's default privileges, and the owner's grants to it on those of {@code objectIds}
+   * that exist.
    */
   record RevokeAll(long roleId, List<Long> objectIds) implements ObjectEdit {}
 

@@ -47,12 +47,22 @@ final class ObjectEditor implements CatalogObjects {
 
   void applyEdit(ObjectEdit edit) {
     switch (edit) {
-      case ObjectEdit.RenameView(long viewId, String newName) -> {
+      case ObjectEdit.RenameView(long viewId, long schemaId, String newName) -> {
         View view = (View) getObject(viewId);
-        requireUnusedName(newName);
-        views.remove(view.name());
-        putObject(view.withName(newName));
+        requireUnusedName(schemaId, newName);
+        views.remove(view.getKey());
+        putObject(view.withName(newName).withProperties(view.properties().withSchema(schemaId)));
       }
+      case ObjectEdit.CreateSchema(Schema schema) -> createSchema(schema);
+      case ObjectEdit.RenameSchema(long schemaId, String name, String newName) -> {
+        Schema schema = new Precondition.SameSchema(name, schemaId).getSchema(database);
+        requireUnusedSchemaName(newName);
+        putObject(schema.withName(newName));
+      }
+      case ObjectEdit.DropSchema(long schemaId, String name) ->
+          dropSchema(new Precondition.SameSchema(name, schemaId).getSchema(database));
+      case ObjectEdit.DropTemporarySchemas drop ->
+          drop.schemaIds().forEach(this::dropTemporarySchema);
       case ObjectEdit.SetOwner(long objectId, long ownerId) ->
           editProperties(getObject(objectId), old -> old.withOwner(getRole(ownerId).id()));
       case ObjectEdit.SetComment set ->
@@ -63,10 +73,14 @@ final class ObjectEditor implements CatalogObjects {
         editProperties(
             object, old -> old.withAcl(editAcl(object.getAcl(), old.ownerId(), aclEdit)));
       }
-      case ObjectEdit.EditDefaultAcl(DefaultAcl.Scope scope, AclEdit aclEdit) ->
-          database =
-              database.withDefaultAcl(
-                  scope, editAcl(database.getDefaultAcl(scope), scope.ownerId(), aclEdit));
+      case ObjectEdit.EditDefaultAcl(DefaultAcl.Scope scope, AclEdit aclEdit) -> {
+        if (scope.schemaId() != ObjectIds.NONE) {
+          CatalogObject _ = getObject(scope.schemaId());
+        }
+        database =
+            database.withDefaultAcl(
+                scope, editAcl(database.getDefaultAcl(scope), scope.ownerId(), aclEdit));
+      }
       case ObjectEdit.RevokeAll revoke -> revokeAll(revoke.roleId(), revoke.objectIds());
       case ObjectEdit.GrantRole grant ->
           grantRole(getRole(grant.roleId()), getRole(grant.memberId()), grant.adminOption());
@@ -92,7 +106,7 @@ final class ObjectEditor implements CatalogObjects {
   /** A replaced view keeps its properties, which another transaction may have changed. */
   void createView(View definition, boolean replace) {
     View view = definition.resolveDependencies(tables, views);
-    View previous = replace ? views.get(view.name()) : null;
+    View previous = replace ? views.get(view.getKey()) : null;
     if (previous == null) {
       addRelation(view);
     } else {
@@ -102,7 +116,7 @@ final class ObjectEditor implements CatalogObjects {
       StoredRelation input =
           view.findDependencyId(name)
               .flatMap(this::findRelation)
-              .orElseThrow(() -> createDependencyError(name));
+              .orElseThrow(() -> createDependencyError(RelationKeys.getName(name)));
       if (dependsOn(input, view.id())) {
         throw new TrivetException(
             SqlState.INVALID_TABLE_DEFINITION,
@@ -111,11 +125,12 @@ final class ObjectEditor implements CatalogObjects {
     }
   }
 
-  void dropView(String name, boolean cascade) {
-    View view = views.get(name);
+  void dropView(String key, boolean cascade) {
+    View view = views.get(key);
     if (view == null) {
       throw new TrivetException(
-          SqlState.UNDEFINED_TABLE, "view \"%s\" does not exist".formatted(name));
+          SqlState.UNDEFINED_TABLE,
+          "view \"%s\" does not exist".formatted(RelationKeys.getName(key)));
     }
     dropRelation(view, cascade);
   }
@@ -130,8 +145,8 @@ final class ObjectEditor implements CatalogObjects {
       }
       dropRelation(view, true);
     }
-    tables.remove(relation.name());
-    views.remove(relation.name());
+    tables.remove(relation.getKey());
+    views.remove(relation.getKey());
   }
 
   void dropUser(String name) {
@@ -148,8 +163,9 @@ final class ObjectEditor implements CatalogObjects {
     List.copyOf(users.values()).forEach(member -> revokeRole(roleId, member, false));
   }
 
-  void requireUnusedName(String name) {
-    if (tables.containsKey(name) || views.containsKey(name)) {
+  /** Also throws if the schema was dropped. */
+  void requireUnusedName(long schemaId, String name) {
+    if (findRelation(getObject(schemaId).id(), name).isPresent()) {
       throw new TrivetException(
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
     }
@@ -164,6 +180,32 @@ final class ObjectEditor implements CatalogObjects {
     }
     users.put(user.name(), user);
     requireSuperuser();
+  }
+
+  private void createSchema(Schema schema) {
+    requireUnusedSchemaName(schema.name());
+    requireRoles(schema.getOwnerId(), schema.getAcl().grants());
+    database = database.addSchema(schema);
+  }
+
+  private void dropSchema(Schema schema) {
+    if (!listRelations(schema.id()).isEmpty()) {
+      throw CatalogEditor.createConflict(
+          "another transaction has added a relation to schema \"%s\"", schema.name());
+    }
+    database = database.removeSchema(schema.id());
+  }
+
+  private void dropTemporarySchema(long schemaId) {
+    listRelations(schemaId).forEach(relation -> dropRelation(relation, true));
+    database = database.removeSchema(schemaId);
+  }
+
+  private void requireUnusedSchemaName(String name) {
+    if (database.hasSchema(name)) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(name));
+    }
   }
 
   private void requireUser(String name) {
@@ -198,7 +240,7 @@ final class ObjectEditor implements CatalogObjects {
   }
 
   private TrivetException createDependencyError(String name) {
-    return tables.containsKey(name) || views.containsKey(name)
+    return streamRelations().anyMatch(relation -> relation.name().equals(name))
         ? CatalogEditor.createConflict("another transaction has replaced relation \"%s\"", name)
         : new TrivetException(
             SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
@@ -213,7 +255,7 @@ final class ObjectEditor implements CatalogObjects {
   }
 
   private void addRelation(StoredRelation relation) {
-    requireUnusedName(relation.name());
+    requireUnusedName(relation.getSchemaId(), relation.name());
     requireRoles(relation.getOwnerId(), relation.getAcl().grants());
     putObject(relation);
   }
@@ -241,7 +283,7 @@ final class ObjectEditor implements CatalogObjects {
                           old.withAcl(
                               object
                                   .getAcl()
-                                  .removeGrantee(roleId)
+                                  .removeGrantee(roleId, old.ownerId())
                                   .removeAbandonedGrants(old.ownerId()))));
     }
     for (DefaultAcl entry : database.defaultAcls()) {
@@ -282,8 +324,8 @@ final class ObjectEditor implements CatalogObjects {
     switch (object) {
       case Database changed -> database = changed;
       case Schema schema -> database = database.replaceSchema(schema);
-      case Table table -> tables.put(table.name(), table);
-      case View view -> views.put(view.name(), view);
+      case Table table -> tables.put(table.getKey(), table);
+      case View view -> views.put(view.getKey(), view);
       case User user -> users.put(user.name(), user);
     }
   }

@@ -43,6 +43,10 @@ public record ObjectProperties(
         columnComments);
   }
 
+  ObjectProperties withSchema(long newSchemaId) {
+    return new ObjectProperties(newSchemaId, ownerId, acl, comment, columnComments);
+  }
+
   ObjectProperties withAcl(Acl newAcl) {
     return new ObjectProperties(schemaId, ownerId, newAcl, comment, columnComments);
   }

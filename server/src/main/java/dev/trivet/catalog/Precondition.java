@@ -12,11 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A fact that a transaction saw and that its changes rely on. The record names and components are
- * the format of the Raft log.
+ * the format of the Raft log. The name of a relation is a key of {@link RelationKeys}, except in
+ * {@link LabelOfTable}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Precondition {
@@ -82,7 +84,8 @@ public sealed interface Precondition {
     public void checkState(CatalogState state) {
       Table table = state.tables().get(tableName);
       if (table != null && table.rowsVersion() > version) {
-        throw createConflict("another transaction has changed the rows of table \"%s\"", tableName);
+        throw createConflict(
+            "another transaction has changed the rows of table \"%s\"", table.name());
       }
     }
   }
@@ -104,8 +107,26 @@ public sealed interface Precondition {
               : current.view != null && view.hasSameDefinition(current.view);
       if (!isSameView || !Objects.equals(tableId, current.tableId)) {
         throw createConflict(
-            "another transaction has created, replaced or dropped relation \"%s\"", name);
+            "another transaction has created, replaced or dropped relation \"%s\"",
+            RelationKeys.getName(name));
       }
+    }
+  }
+
+  /** The name denotes this schema. */
+  record SameSchema(String name, long schemaId) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      Schema _ = getSchema(state.database());
+    }
+
+    Schema getSchema(Database database) {
+      return database
+          .findSchema(name)
+          .filter(schema -> schema.id() == schemaId)
+          .orElseThrow(
+              () ->
+                  createConflict("another transaction has renamed or dropped schema \"%s\"", name));
     }
   }
 
@@ -114,9 +135,10 @@ public sealed interface Precondition {
     public static NoNewDependents of(CatalogState state, String name) {
       return new NoNewDependents(
           name,
-          state.findRelation(ObjectIds.PUBLIC_SCHEMA, name).stream()
+          Stream.<StoredRelation>of(state.tables().get(name), state.views().get(name))
+              .filter(Objects::nonNull)
               .flatMap(relation -> state.findDependents(relation.id()).stream())
-              .map(View::name)
+              .map(View::getKey)
               .toList());
     }
 
@@ -125,7 +147,8 @@ public sealed interface Precondition {
       for (String viewName : of(state, name).viewNames) {
         if (!viewNames.contains(viewName)) {
           throw createConflict(
-              "another transaction has made view \"%s\" depend on \"%s\"", viewName, name);
+              "another transaction has made view \"%s\" depend on \"%s\"",
+              RelationKeys.getName(viewName), RelationKeys.getName(name));
         }
       }
     }

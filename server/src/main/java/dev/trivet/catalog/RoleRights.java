@@ -19,6 +19,7 @@ final class RoleRights {
   private static final Set<Privilege> ROW_CHANGES =
       Set.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
 
+  private final Database database;
   private final User role;
 
   /** The role and those whose privileges it inherits, nearest first. */
@@ -29,6 +30,7 @@ final class RoleRights {
 
   private RoleRights(CatalogObjects objects, User role) {
     this.role = role;
+    database = objects.database();
     inheritedRoles = collectRoles(objects, role, member -> !member.noInherit());
     memberRoles = collectRoles(objects, role, _ -> true);
   }
@@ -45,7 +47,7 @@ final class RoleRights {
   }
 
   boolean hasPrivilege(CatalogObject object, Privilege privilege) {
-    if (role.readOnly() && privilege.changesData()) {
+    if (role.readOnly() && privilege.changesData() && !database.isTemporary(object)) {
       return false;
     }
     return role.superuser()

@@ -5,4 +5,13 @@ import java.util.List;
 /** An object of a schema that a query can read. All relations of a schema share one namespace. */
 public sealed interface StoredRelation extends CatalogObject permits Table, View {
   List<String> getColumnNames();
+
+  default long getSchemaId() {
+    return properties().schemaId();
+  }
+
+  /** See {@link RelationKeys}. */
+  default String getKey() {
+    return RelationKeys.createKey(getSchemaId(), name());
+  }
 }

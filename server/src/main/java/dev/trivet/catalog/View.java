@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * what they denote, so a rename changes no view.
  *
  * @param sql the text of the query
- * @param dependencies the names by which {@code sql} refers to tables and views
+ * @param dependencies the names by which {@code sql} refers to tables and views, as keys of {@link
+ *     RelationKeys}. An unqualified name also appears with the schema that it was found in. Formats
+ *     before 6 have only unqualified names.
  * @param dependencyIds the id of each of {@code dependencies}
  * @param timeZone the identifier of the zone of its TIMESTAMPTZ literals; null for the reader's
  * @param visibleColumnCounts for each of {@code dependencies} that has gained columns since this
@@ -76,8 +79,24 @@ public record View(
         visibleColumnCounts);
   }
 
-  /** Returns the id of the relation that the text calls {@code writtenName}. */
-  public Optional<Long> findDependencyId(String writtenName) {
+  /**
+   * Returns the id of the relation that the text calls {@code name}, after {@code schema} if any.
+   */
+  public Optional<Long> findDependencyId(@Nullable String schema, String name) {
+    return findDependencyId(RelationKeys.createKey(schema, name)).or(() -> findDependencyId(name));
+  }
+
+  /** Returns the name that the schema of {@code relationId} had when this view was defined. */
+  public String getOriginalSchemaName(long relationId) {
+    return IntStream.range(0, dependencyIds.size())
+        .filter(index -> dependencyIds.get(index) == relationId)
+        .mapToObj(dependencies::get)
+        .flatMap(key -> RelationKeys.findQualifier(key).stream())
+        .findFirst()
+        .orElse(Schema.PUBLIC_NAME);
+  }
+
+  Optional<Long> findDependencyId(String writtenName) {
     int index = dependencies.indexOf(writtenName);
     return index < 0 ? Optional.empty() : Optional.of(dependencyIds.get(index));
   }
@@ -101,19 +120,6 @@ public record View(
         findWrittenName(relationId).orElseThrow(),
         (_, count) -> columnIndex < count ? count - 1 : count);
     return withDependencies(dependencyIds, counts);
-  }
-
-  public View withText(String newSql) {
-    return new View(
-        id,
-        name,
-        properties,
-        newSql,
-        columnNames,
-        dependencies,
-        dependencyIds,
-        timeZone,
-        visibleColumnCounts);
   }
 
   View withName(String newName) {

@@ -4,6 +4,7 @@ import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
+import dev.trivet.sql.binder.NameResolver;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,6 +13,8 @@ public interface CatalogSource {
   CatalogSnapshot getSnapshot();
 
   AccessControl getAccess();
+
+  NameResolver getResolver();
 
   String getDatabaseName();
 

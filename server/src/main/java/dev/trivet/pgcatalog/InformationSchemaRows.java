@@ -3,10 +3,10 @@ package dev.trivet.pgcatalog;
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.DataType;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,8 +21,9 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
   Stream<CatalogRow> getRows(String tableName) {
     return switch (tableName) {
       case "schemata" ->
-          Arrays.stream(Namespace.values())
-              .filter(schema -> isVisible(objects.findSchema(schema)))
+          objects
+              .streamSchemas()
+              .filter(schema -> isVisible(schema.stored()))
               .map(this::describeSchema);
       case "tables" -> streamVisibleRelations().map(this::describeRelation);
       case "views" ->
@@ -110,17 +111,17 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
     return new CatalogRow()
         .setValue("catalog_name", source.getDatabaseName())
         .setValue("schema_name", schema)
-        .setValue(
-            "schema_owner", objects.getRoleName(objects.getOwnerId(objects.findSchema(schema))));
+        .setValue("schema_owner", objects.getRoleName(objects.getOwnerId(schema.stored())));
   }
 
   private CatalogRow describeRelation(Relation relation) {
-    boolean isInsertable = relation.schema() == Namespace.PUBLIC && !relation.isView();
+    boolean isInsertable = relation.stored() instanceof Table;
+    String permanentType = relation.isView() ? "VIEW" : "BASE TABLE";
     return new CatalogRow()
         .setValue("table_catalog", source.getDatabaseName())
         .setValue("table_schema", relation.schema())
         .setValue("table_name", relation.name())
-        .setValue("table_type", relation.isView() ? "VIEW" : "BASE TABLE")
+        .setValue("table_type", relation.schema().isTemporary() ? "LOCAL TEMPORARY" : permanentType)
         .setValue("is_insertable_into", isInsertable ? "YES" : "NO");
   }
 

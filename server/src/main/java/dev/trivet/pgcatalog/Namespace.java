@@ -1,30 +1,27 @@
 package dev.trivet.pgcatalog;
 
-import java.util.Locale;
+import dev.trivet.catalog.Schema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The schemas. All user tables are in {@code public}. */
-enum Namespace {
-  PG_CATALOG(11),
-  PUBLIC(2200),
-  INFORMATION_SCHEMA(13_000),
-  SYSTEM(13_001);
+/** A schema as the system tables list it. {@code stored} is null for one of system tables. */
+record Namespace(int oid, String name, @Nullable Schema stored) {
+  static final List<Namespace> SYSTEM =
+      List.of(
+          new Namespace(11, Schema.CATALOG_NAME, null),
+          new Namespace(13_000, "information_schema", null),
+          new Namespace(13_001, "system", null));
 
-  private final int oid;
-
-  Namespace(int oid) {
-    this.oid = oid;
+  static Namespace getSystemNamespace(String name) {
+    return SYSTEM.stream().filter(schema -> schema.name.equals(name)).findAny().orElseThrow();
   }
 
-  static Namespace parseName(String name) {
-    return valueOf(name.toUpperCase(Locale.ROOT));
-  }
-
-  int getOid() {
-    return oid;
+  boolean isTemporary() {
+    return stored != null && stored.isTemporary();
   }
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name;
   }
 }

@@ -11,6 +11,7 @@ import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ final class ObjectListing {
   private final CatalogState state;
   private final User systemOwner;
   private final Oids oids;
+  private final List<Namespace> searchPath;
   private final Map<Long, String> roleNames;
 
   ObjectListing(CatalogSource source) {
@@ -42,6 +44,16 @@ final class ObjectListing {
         source.getSnapshot().getUsers().stream().filter(User::superuser).findFirst().orElseThrow();
     oids = new Oids(state, systemOwner);
     roleNames = state.streamRoles().collect(Collectors.toMap(User::id, User::name));
+    searchPath =
+        source.getResolver().listPathNames(true).stream()
+            .map(
+                name ->
+                    state
+                        .database()
+                        .findSchema(name)
+                        .map(this::describeSchema)
+                        .orElseGet(() -> Namespace.getSystemNamespace(name)))
+            .toList();
   }
 
   static int getSystemTableOid(String qualifiedName) {
@@ -67,9 +79,35 @@ final class ObjectListing {
         : Objects.requireNonNull(roleNames.get(roleId));
   }
 
-  /** Returns null for a schema of system tables. */
-  @Nullable Schema findSchema(Namespace namespace) {
-    return state.database().findSchema(namespace.toString()).orElse(null);
+  Stream<Namespace> streamSchemas() {
+    return Stream.concat(
+        Namespace.SYSTEM.stream(), state.database().schemas().stream().map(this::describeSchema));
+  }
+
+  /** Returns whether the name of {@code relation} denotes it without a schema. */
+  boolean isVisible(Relation relation) {
+    for (Namespace schema : searchPath) {
+      if (schema.stored() == null
+          ? CatalogDefinitions.TABLES.containsKey(schema + "." + relation.name())
+          : state.findRelation(schema.stored().id(), relation.name()).isPresent()) {
+        return schema.oid() == relation.schema().oid();
+      }
+    }
+    return false;
+  }
+
+  /** Returns each name, without quotes, that denotes {@code relation} in this session. */
+  List<String> listNames(Relation relation) {
+    String qualifiedName = relation.schema() + "." + relation.name();
+    List<String> names =
+        new ArrayList<>(List.of(qualifiedName, source.getDatabaseName() + "." + qualifiedName));
+    if (isVisible(relation)) {
+      names.add(relation.name());
+    }
+    if (relation.stored() != null && source.getAccess().isSessionObject(relation.stored())) {
+      names.add(Schema.TEMPORARY_ALIAS + "." + relation.name());
+    }
+    return names;
   }
 
   Stream<User> streamRoles() {
@@ -113,11 +151,15 @@ final class ObjectListing {
             getRoleName(grants.getFirst().grantorId()));
   }
 
+  private Namespace describeSchema(Schema schema) {
+    return new Namespace(getOid(schema.id()), schema.name(), schema);
+  }
+
   private Relation describeStoredRelation(
       StoredRelation stored, Supplier<List<ColumnLayout>> columns) {
     return new Relation(
         getOid(stored.id()),
-        Namespace.PUBLIC,
+        describeSchema(state.getSchema(stored)),
         stored.name(),
         columns,
         stored.getColumnNames().size(),
@@ -129,7 +171,7 @@ final class ObjectListing {
     String[] parts = qualifiedName.split("\\.", 2);
     return new Relation(
         getSystemTableOid(qualifiedName),
-        Namespace.parseName(parts[0]),
+        Namespace.getSystemNamespace(parts[0]),
         parts[1],
         () ->
             columns.stream()

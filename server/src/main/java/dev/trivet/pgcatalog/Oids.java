@@ -24,7 +24,7 @@ final class Oids {
           ObjectIds.DATABASE,
           1,
           ObjectIds.PUBLIC_SCHEMA,
-          Namespace.PUBLIC.getOid(),
+          2200,
           ObjectIds.DATABASE_OWNER,
           6171);
 

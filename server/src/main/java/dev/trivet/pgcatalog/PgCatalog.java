@@ -31,6 +31,9 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
 
   @Override
   public Optional<String> findFunctionBody(String name, int argumentCount) {
+    if (RelationOids.definesFunction(name, argumentCount)) {
+      return Optional.of(RelationOids.FUNCTION_BODY);
+    }
     return CatalogDefinitions.findFunctionBody(name, argumentCount)
         .or(
             () ->
@@ -40,12 +43,20 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
 
   @Override
   public Optional<VirtualTable> findFunctionTable(String name, List<Expression> arguments) {
+    if (RelationOids.definesFunction(name, arguments.size())) {
+      return Optional.of(
+          createTable(
+              RelationOids.COLUMNS,
+              () ->
+                  new RelationOids(source, new ObjectListing(source))
+                      .streamRows(arguments.getFirst(), name.equals(RelationOids.CAST_NAME))));
+    }
     return PrivilegeFunction.findFunction(name, arguments.size())
         .map(
             function ->
                 createTable(
                     PrivilegeAnswers.COLUMNS,
-                    () -> new PrivilegeAnswers(function, source, this).streamRows(arguments)));
+                    () -> new PrivilegeAnswers(function, source).streamRows(arguments)));
   }
 
   private static VirtualTable createTable(
@@ -60,9 +71,9 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
     if (!MONITORING_TABLES.contains(name)) {
       source.getSnapshot().checkNotBehind();
     }
-    return switch (Namespace.parseName(schema)) {
-      case SYSTEM -> source.getSystemRows(name);
-      case INFORMATION_SCHEMA ->
+    return switch (schema) {
+      case "system" -> source.getSystemRows(name);
+      case "information_schema" ->
           new InformationSchemaRows(source, new ObjectListing(source)).getRows(name);
       default -> new PgCatalogRows(source, new ObjectListing(source)).getRows(name);
     };

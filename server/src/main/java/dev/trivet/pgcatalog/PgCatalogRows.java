@@ -23,7 +23,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
 
   Stream<CatalogRow> getRows(String tableName) {
     return switch (tableName) {
-      case "pg_namespace" -> Arrays.stream(Namespace.values()).map(this::describeSchema);
+      case "pg_namespace" -> objects.streamSchemas().map(this::describeSchema);
       case "pg_class" -> objects.streamRelations().map(this::describeClass);
       case "pg_attribute" -> objects.streamRelations().flatMap(PgCatalogRows::describeAttributes);
       case "pg_type" -> Arrays.stream(PgType.values()).map(PgCatalogRows::describeType);
@@ -47,7 +47,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
       case "pg_stat_user_tables" ->
           objects
               .streamRelations()
-              .filter(relation -> relation.schema() == Namespace.PUBLIC && !relation.isView())
+              .filter(relation -> relation.stored() instanceof Table)
               .map(PgCatalogRows::describeTableSize);
       case "pg_get_keywords" ->
           SqlParser.listKeywords().stream().map(word -> new CatalogRow().setValue("word", word));
@@ -67,8 +67,11 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
   }
 
   private CatalogRow describeSchema(Namespace schema) {
-    return describeAccess(objects.findSchema(schema), "nspowner", "nspacl")
-        .setValue("oid", schema.getOid())
+    return describeAccess(schema.stored(), "nspowner", "nspacl")
+        .setValue("oid", schema.oid())
+        .setValue(
+            "nspothertemp",
+            schema.stored() != null && source.getAccess().isOtherSessionObject(schema.stored()))
         .setValue("nspname", schema);
   }
 
@@ -78,7 +81,9 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
             "relbytes", relation.stored() instanceof Table table ? table.getStoredBytes() : null)
         .setValue("oid", relation.oid())
         .setValue("relname", relation.name())
-        .setValue("relnamespace", relation.schema().getOid())
+        .setValue("relnamespace", relation.schema().oid())
+        .setValue("relpersistence", relation.schema().isTemporary() ? "t" : "p")
+        .setValue("relvisible", objects.isVisible(relation))
         .setValue("reltuples", relation.getRowCount())
         .setValue("relkind", relation.isView() ? "v" : "r")
         .setValue("relnatts", relation.columnCount());
@@ -87,6 +92,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
   private static CatalogRow describeTableSize(Relation table) {
     return new CatalogRow()
         .setValue("relid", table.oid())
+        .setValue("schemaname", table.schema())
         .setValue("relname", table.name())
         .setValue("n_live_tup", table.getRowCount());
   }

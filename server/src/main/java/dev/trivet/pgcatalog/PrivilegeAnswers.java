@@ -10,9 +10,7 @@ import dev.trivet.pgcatalog.PrivilegeFunction.Question;
 import dev.trivet.plan.Expression;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.binder.NameResolver;
-import dev.trivet.sql.binder.VirtualTables;
 import dev.trivet.sql.parser.SqlParser;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -50,12 +48,12 @@ final class PrivilegeAnswers {
   private final ObjectListing objects;
   private final NameResolver resolver;
 
-  PrivilegeAnswers(PrivilegeFunction function, CatalogSource source, VirtualTables virtualTables) {
+  PrivilegeAnswers(PrivilegeFunction function, CatalogSource source) {
     source.getSnapshot().checkNotBehind();
     this.function = function;
     access = source.getAccess();
     objects = new ObjectListing(source);
-    resolver = new NameResolver(source.getSnapshot(), access, virtualTables);
+    resolver = source.getResolver();
   }
 
   Stream<CatalogRow> streamRows(List<Expression> arguments) {
@@ -151,15 +149,15 @@ final class PrivilegeAnswers {
     return switch (function) {
       case HAS_DATABASE_PRIVILEGE -> Stream.of(createTarget(objects.getState().database()));
       case HAS_SCHEMA_PRIVILEGE ->
-          Arrays.stream(Namespace.values())
-              .map(
-                  schema ->
-                      new Target(
-                          schema.getOid(), List.of(schema.toString()), objects.findSchema(schema)));
+          objects
+              .streamSchemas()
+              .map(schema -> new Target(schema.oid(), List.of(schema.toString()), schema.stored()));
       case HAS_TABLE_PRIVILEGE ->
           objects
               .streamRelations()
-              .map(relation -> new Target(relation.oid(), listNames(relation), relation.stored()));
+              .map(
+                  relation ->
+                      new Target(relation.oid(), objects.listNames(relation), relation.stored()));
       case PG_HAS_ROLE -> objects.streamRoles().map(this::createTarget);
     };
   }
@@ -168,19 +166,12 @@ final class PrivilegeAnswers {
     return new Target(objects.getOid(object.id()), List.of(object.name()), object);
   }
 
-  private static List<String> listNames(Relation relation) {
-    String qualifiedName = relation.schema() + "." + relation.name();
-    return relation.schema() == Namespace.PUBLIC || relation.schema() == Namespace.PG_CATALOG
-        ? List.of(qualifiedName, relation.name())
-        : List.of(qualifiedName);
-  }
-
   private static <T> Map<String, T> retainConstant(Map<String, T> candidates, Expression argument) {
     findText(argument).ifPresent(text -> candidates.keySet().retainAll(Set.of(text)));
     return candidates;
   }
 
-  private static Optional<String> findName(Expression argument) {
+  static Optional<String> findName(Expression argument) {
     return findText(argument).filter(_ -> !argument.type().isInteger());
   }
 

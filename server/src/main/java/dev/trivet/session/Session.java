@@ -227,6 +227,7 @@ public final class Session implements AutoCloseable {
       state.objects().closePortals();
       state.transaction().rollback();
     } finally {
+      state.temporarySchema().close();
       state.memory().close();
       state.manager().removeSession(state.processId());
     }

@@ -4,6 +4,7 @@ import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.session.definition.TemporarySchema;
 import dev.trivet.session.result.Client;
 import dev.trivet.session.setting.Settings;
 
@@ -18,16 +19,24 @@ public record SessionState(
     NamedObjects objects,
     TransactionState transaction,
     LoadLabelGuard labelGuard,
-    AccessLease accessLease) {
+    AccessLease accessLease,
+    TemporarySchema temporarySchema) {
   static SessionState create(
       SessionManager manager, int processId, Login login, Settings settings, Client client) {
     SessionMemory memory = new SessionMemory(manager.getMemoryPool());
     NamedObjects objects = new NamedObjects(memory);
     LoadLabelGuard labelGuard =
         new LoadLabelGuard(settings, client, manager.getServices().catalog());
+    TemporarySchema temporarySchema =
+        new TemporarySchema(manager.getServices().transactions().getTemporarySchemas());
     TransactionState transaction =
         new TransactionState(
-            manager.getServices().transactions(), settings, memory, objects, labelGuard);
+            manager.getServices().transactions(),
+            settings,
+            memory,
+            objects,
+            labelGuard,
+            temporarySchema);
     return new SessionState(
         manager,
         processId,
@@ -38,7 +47,8 @@ public record SessionState(
         objects,
         transaction,
         labelGuard,
-        new AccessLease(manager.getServices().catalog(), login));
+        new AccessLease(manager.getServices().catalog(), login),
+        temporarySchema);
   }
 
   public Services getServices() {
@@ -67,6 +77,8 @@ public record SessionState(
       }
     }
     return login.createAccess(
-        new AccessControl.States(visible, base, latest), roleName, current::addPrecondition);
+        new AccessControl.States(visible, base, latest, temporarySchema.getId()),
+        roleName,
+        current::addPrecondition);
   }
 }

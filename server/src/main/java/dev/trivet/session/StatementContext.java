@@ -3,6 +3,7 @@ package dev.trivet.session;
 import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
@@ -12,10 +13,13 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.PgCatalog;
 import dev.trivet.session.definition.DefinitionContext;
+import dev.trivet.session.definition.TemporarySchema;
 import dev.trivet.session.monitoring.SystemTables;
 import dev.trivet.session.setting.SettingAssignments;
 import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.session.setting.SettingValues;
+import dev.trivet.sql.SearchPath;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.Parameters;
@@ -134,6 +138,28 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return beginAuthorizedWrite(command);
   }
 
+  /**
+   * Like {@link #beginWrite}, but a READ ONLY user passes if one of {@code targets} is temporary.
+   * The privilege check of each target still applies.
+   */
+  public Transaction beginDefinition(String command, List<QualifiedName> targets) {
+    return targets.stream().anyMatch(name -> getResolver().isTemporary(name))
+        ? beginAuthorizedWrite(command)
+        : beginWrite(command);
+  }
+
+  /** Like {@link #beginWrite}, but no read-only mode applies if {@code table} is temporary. */
+  public Transaction beginRowWrite(String command, QualifiedName table) {
+    return getResolver().isTemporary(table)
+        ? session.transaction().beginTemporaryWrite()
+        : beginWrite(command);
+  }
+
+  /** Returns the empty label for a temporary table, because a label must not outlive its rows. */
+  public String getLoadLabel(Table table) {
+    return getAccess().isSessionObject(table) ? "" : session.settings().getLoadLabel();
+  }
+
   /** Returns the transaction, which commits only if the user keeps the rights that were checked. */
   public Transaction beginAuthorizedWrite(String command) {
     getAccess().requireRoleUntilCommit();
@@ -150,6 +176,17 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   @Override
   public String getDatabaseName() {
     return SessionManager.DATABASE_NAME;
+  }
+
+  @Override
+  public SearchPath getSearchPath() {
+    session.temporarySchema().checkNotDropped(getSnapshot().getState());
+    return SearchPath.parse(session.settings().getValue(SettingDefinitions.SEARCH_PATH));
+  }
+
+  @Override
+  public TemporarySchema getTemporarySchema() {
+    return session.temporarySchema();
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.session.definition.TemporarySchema;
 import dev.trivet.session.setting.Setting;
 import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.session.setting.Settings;
@@ -51,6 +52,7 @@ public final class TransactionState {
   private final Settings settings;
   private final NamedObjects objects;
   private final LoadLabelGuard labelGuard;
+  private final TemporarySchema temporarySchema;
   private final MemoryReservation stagedMemory;
   private final MemoryReservation savepointMemory;
   private TransactionStatus status = TransactionStatus.IDLE;
@@ -61,11 +63,13 @@ public final class TransactionState {
       Settings settings,
       SessionMemory memory,
       NamedObjects objects,
-      LoadLabelGuard labelGuard) {
+      LoadLabelGuard labelGuard,
+      TemporarySchema temporarySchema) {
     this.transactions = transactions;
     this.settings = settings;
     this.objects = objects;
     this.labelGuard = labelGuard;
+    this.temporarySchema = temporarySchema;
     stagedMemory = memory.reserveBytes(0, "the transaction");
     savepointMemory = memory.reserveBytes(0, "the list of savepoints");
   }
@@ -124,6 +128,11 @@ public final class TransactionState {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot execute " + command + " in a read-only transaction");
     }
+    return beginTemporaryWrite();
+  }
+
+  /** Returns the transaction for a write that a read-only one may make too. */
+  public Transaction beginTemporaryWrite() {
     getOpen().writeCount++;
     return getTransaction();
   }
@@ -191,6 +200,9 @@ public final class TransactionState {
     try {
       finishOpenLoad();
       if (open != null && open.transaction != null) {
+        if (open.writeCount > 0) {
+          temporarySchema.stageCommitActions(open.transaction);
+        }
         labelGuard.commitTransaction(getTransaction());
       }
     } catch (RuntimeException error) {
@@ -326,5 +338,6 @@ public final class TransactionState {
     settings.clearLocalValues();
     objects.endTransaction(committed);
     labelGuard.endTransaction(committed);
+    temporarySchema.endTransaction(committed);
   }
 }

@@ -1,5 +1,6 @@
 package dev.trivet.sql;
 
+import dev.trivet.expression.function.FormattingFunctions;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,15 @@ public final class Identifiers {
       }
     }
     return new String(characters);
+  }
+
+  /** Returns {@code name}, in double quotes if SQL needs them. */
+  public static String quoteName(String name) {
+    return FormattingFunctions.quoteIdentifier(name);
+  }
+
+  public static String quoteName(String schema, String name) {
+    return quoteName(schema) + "." + quoteName(name);
   }
 
   /** Runs {@code step} on text that, if {@code keepsLongNames}, was stored without the limit. */

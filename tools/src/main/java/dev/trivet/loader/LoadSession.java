@@ -22,7 +22,9 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -32,12 +34,15 @@ final class LoadSession implements AutoCloseable {
   /** How many times as long as the writing of rows their sorting and encoding may take. */
   private static final int MAX_SEAL_TIME_RATIO = 10;
 
-  private static final String SCHEMA_PREFIX =
-      "^(((?i:trivet)|\"trivet\")\\.)?((?i:public)|\"public\")\\.";
+  /** Matches a dot outside double quotes. */
+  private static final Pattern NAME_SEPARATOR =
+      Pattern.compile("\\.(?=[^\"]*+(?:\"[^\"]*+\"[^\"]*+)*+$)");
 
   private final LoadRequest request;
   private final Connection connection;
   private final CoordinatorWatchdog watchdog;
+
+  /** In SQL syntax, with each part in quotes. */
   private final String tableName;
 
   LoadSession(LoadRequest request) throws SQLException {
@@ -46,7 +51,10 @@ final class LoadSession implements AutoCloseable {
 
   LoadSession(LoadRequest request, Duration coordinatorTimeout) throws SQLException {
     this.request = request;
-    tableName = Identifiers.parseName(request.table().replaceFirst(SCHEMA_PREFIX, ""));
+    tableName =
+        Stream.of(NAME_SEPARATOR.split(request.table(), -1))
+            .map(part -> quoteName(Identifiers.parseName(part)))
+            .collect(Collectors.joining("."));
     SqlUrl url = SqlUrl.parse(request.url());
     connection = url.connect();
     try {
@@ -61,10 +69,8 @@ final class LoadSession implements AutoCloseable {
   }
 
   boolean hasTable() throws SQLException {
-    String sql =
-        "SELECT tablename FROM pg_catalog.pg_tables WHERE schemaname = 'public' AND tablename = ?";
-    return selectString(sql, tableName).isPresent()
-        || selectString(sql, Identifiers.truncateName(tableName)).isPresent();
+    String sql = "SELECT 1 WHERE to_regclass(?) IS NOT NULL";
+    return selectString(sql, tableName).isPresent();
   }
 
   /** Creates the table, and returns the statement that did it. */
@@ -76,7 +82,7 @@ final class LoadSession implements AutoCloseable {
                     quoteName(ColumnMatcher.normalizeName(column.name())) + " " + column.type())
             .collect(
                 Collectors.joining(
-                    ", ", "CREATE TABLE " + quoteName(tableName) + " (", ") DISTRIBUTED RANDOMLY"));
+                    ", ", "CREATE TABLE " + tableName + " (", ") DISTRIBUTED RANDOMLY"));
     executeSql(sql);
     return sql;
   }
@@ -90,7 +96,7 @@ final class LoadSession implements AutoCloseable {
       executeSql("SET LOCAL trivet.load_label = '" + label + "'");
     }
     if (request.replaceRows() && !isLabelCommitted(request.label())) {
-      executeSql("TRUNCATE " + quoteName(tableName));
+      executeSql("TRUNCATE " + tableName);
     }
     return selectString("CALL trivet.begin_load(?)", tableName)
         .map(text -> decodeRecord(text, LoadTicket.class));

@@ -37,7 +37,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Functions that turn values into text, or text into values. */
-final class FormattingFunctions {
+public final class FormattingFunctions {
   private static final Overload.Trait ZONED = Overload.Trait.ZONED;
   private static final Overload.Trait VARIADIC = Overload.Trait.VARIADIC;
   private static final int MAX_TEMPLATE_LENGTH = 1_000_000;
@@ -252,7 +252,8 @@ final class FormattingFunctions {
     };
   }
 
-  private static String quoteIdentifier(String name) {
+  /** Returns {@code name}, in double quotes if SQL needs them. */
+  public static String quoteIdentifier(String name) {
     checkQuotedLength(name, "\"");
     return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
         ? name

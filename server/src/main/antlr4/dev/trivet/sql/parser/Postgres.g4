@@ -11,11 +11,19 @@ script: statement? (';' statement?)* EOF;
 statement
   : query                                                                         #selectStatement
   | 'insert' 'into' qualifiedName nameList? query                                 #insert
-  | 'create' 'table' ifNotExists? qualifiedName
-    '(' tableElement (',' tableElement)* ')' placement                            #createTable
-  | 'create' 'table' ifNotExists? qualifiedName nameList? before=placement
-    'as' query ('with' noData='no'? 'data')? after=placement                      #createTableAs
-  | 'create' ('or' replace='replace')? 'view' qualifiedName nameList? 'as' query  #createView
+  | 'create' temporary? 'table' ifNotExists? qualifiedName
+    '(' tableElement (',' tableElement)* ')' onCommit? placement                  #createTable
+  | 'create' temporary? 'table' ifNotExists? qualifiedName nameList? onCommit?
+    before=placement 'as' query ('with' noData='no'? 'data')? after=placement     #createTableAs
+  | 'create' ('or' replace='replace')? temporary? 'view' qualifiedName nameList?
+    'as' query                                                                    #createView
+  | 'create' 'schema' ifNotExists?
+    (identifier | identifier? 'authorization' roleName)                           #createSchema
+  | 'alter' 'schema' oldName=identifier 'rename' 'to' newName=identifier          #renameSchema
+  | 'drop' 'schema' ifExists? identifier (',' identifier)*
+    (cascade='cascade' | 'restrict')?                                             #dropSchema
+  | 'alter' (view='view' | 'table') ifExists? 'only'? qualifiedName
+    'set' 'schema' identifier                                                     #moveRelation
   | 'create' 'index' ifNotExists? identifier? 'on' qualifiedName
     '(' orderItem (',' orderItem)* ')'                                            #createIndex
   | 'alter' 'table' ifExists? 'only'? qualifiedName
@@ -99,6 +107,8 @@ membershipOption: (in='in' ('role' | 'group') | 'role' | 'user' | admin='admin')
 roleNames: roleName (',' roleName)*;
 roleName: identifier | 'current_user' | 'current_role' | session='session_user';
 
+temporary: ('global' | 'local')? ('temp' | 'temporary');
+onCommit: 'on' 'commit' ('preserve' 'rows' | delete='delete' 'rows' | drop='drop');
 ifExists: 'if' 'exists';
 ifNotExists: 'if' 'not' 'exists';
 columnDefinition: identifier typeName (notNull='not' 'null' | 'null' | collation)*;
@@ -371,6 +381,7 @@ unreservedKeyword
   | 'zone'
   | 'admin' | 'comment' | 'database' | 'grant' | 'granted' | 'option' | 'owned' | 'owner'
   | 'privileges' | 'reassign' | 'revoke' | 'schemas' | 'tables'
+  | 'global' | 'preserve' | 'temp' | 'temporary'
   ;
 
 // Valid as the name of a column, but not of a function or a type.

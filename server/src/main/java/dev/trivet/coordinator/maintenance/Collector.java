@@ -4,9 +4,11 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.SnapshotLeases.LeasedLoad;
 import dev.trivet.catalog.SnapshotLeases.Summary;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.TemporarySchemas;
 import dev.trivet.io.Futures;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
@@ -27,7 +29,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aborts the loads that no coordinator drives, and deletes the files that nothing can read.
+ * Aborts the loads that no coordinator drives, drops the temporary schemas that have no session,
+ * and deletes the files that nothing can read.
  *
  * <p>It deletes by a <em>horizon</em>: a state that was read from a quorum, apart from the loads
  * that older snapshots on any coordinator report. A load that began by then and is neither running
@@ -35,11 +38,19 @@ import org.jspecify.annotations.Nullable;
  * history, and it is left alone.
  */
 final class Collector {
-  /** Asks a coordinator about its snapshots before {@code version}, and about its running loads. */
+  /**
+   * Asks a coordinator about its snapshots before {@code version}, and about its running loads and
+   * temporary schemas.
+   */
   @MessageId("maintenance.get_activity")
-  record GetActivity(long version, List<Long> runningLoadIds) implements Request<Activity> {}
+  record GetActivity(long version, List<Long> runningLoadIds, List<Long> schemaIds)
+      implements Request<Activity> {}
 
-  record Activity(Summary leases, List<Long> abandonedLoadIds, PinnedLoads pinnedLoads) {}
+  record Activity(
+      Summary leases,
+      List<Long> abandonedLoadIds,
+      List<Long> abandonedSchemaIds,
+      PinnedLoads pinnedLoads) {}
 
   private final Node node;
   private final Transport transport;
@@ -68,6 +79,12 @@ final class Collector {
   void abortLoads(Activity activity) {
     if (!activity.abandonedLoadIds.isEmpty()) {
       catalog.commitChanges(List.of(new Change.AbortLoads(activity.abandonedLoadIds)));
+    }
+  }
+
+  void dropTemporarySchemas(Activity activity) {
+    if (!activity.abandonedSchemaIds.isEmpty()) {
+      catalog.commitChanges(List.of(TemporarySchemas.createDrop(activity.abandonedSchemaIds)));
     }
   }
 
@@ -129,16 +146,23 @@ final class Collector {
     NodeConfig config = node.getConfig();
     Summary leases = Summary.NONE;
     List<Long> abandonedIds = new ArrayList<>();
+    List<Long> abandonedSchemaIds = new ArrayList<>();
     for (String coordinatorId : config.getCoordinatorIds()) {
       List<Long> runningIds =
           current.runningLoads().values().stream()
               .filter(load -> load.coordinatorId().equals(coordinatorId))
               .map(LoadRecord::loadId)
               .toList();
+      List<Long> schemaIds =
+          current.database().schemas().stream()
+              .filter(schema -> coordinatorId.equals(schema.coordinatorId()))
+              .map(Schema::id)
+              .toList();
       Activity activity =
-          fetchActivity(coordinatorId, new GetActivity(current.version(), runningIds));
+          fetchActivity(coordinatorId, new GetActivity(current.version(), runningIds, schemaIds));
       leases = leases.merge(activity.leases);
       abandonedIds.addAll(activity.abandonedLoadIds);
+      abandonedSchemaIds.addAll(activity.abandonedSchemaIds);
       pinned.addAll(coordinatorId, activity.pinnedLoads);
       if (activity.leases.equals(Summary.UNKNOWN)
           && runningIds.stream()
@@ -147,7 +171,7 @@ final class Collector {
         pinned.silentIds().add(coordinatorId);
       }
     }
-    return new Activity(leases, abandonedIds, pinned);
+    return new Activity(leases, abandonedIds, abandonedSchemaIds, pinned);
   }
 
   /** A silent coordinator may hold any lease until the lease timeout, and none after it. */
@@ -159,8 +183,9 @@ final class Collector {
     } catch (TrivetException _) {
       Futures.checkInterrupted();
       return silences.recordFailure(coordinatorId)
-          ? new Activity(Summary.NONE, request.runningLoadIds, PinnedLoads.createEmpty())
-          : new Activity(Summary.UNKNOWN, List.of(), PinnedLoads.createEmpty());
+          ? new Activity(
+              Summary.NONE, request.runningLoadIds, request.schemaIds, PinnedLoads.createEmpty())
+          : new Activity(Summary.UNKNOWN, List.of(), List.of(), PinnedLoads.createEmpty());
     }
   }
 

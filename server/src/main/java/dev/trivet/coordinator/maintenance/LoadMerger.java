@@ -114,7 +114,10 @@ record LoadMerger(
                 List<Table> emptyTables =
                     snapshot.getTables().stream()
                         .filter(table -> table.id() != tableId)
-                        .map(table -> Table.createEmpty(table.id(), table.name(), table.layout()))
+                        .map(
+                            table ->
+                                Table.createEmpty(table.id(), table.name(), table.layout())
+                                    .withProperties(table.properties()))
                         .toList();
                 return snapshot.getState().replaceTables(emptyTables, List.of());
               }

@@ -85,6 +85,7 @@ public final class Maintenance implements AutoCloseable {
                 new Activity(
                     catalog.getLeases().summarizeBefore(request.version()),
                     transactions.findAbandonedLoads(request.runningLoadIds()),
+                    transactions.getTemporarySchemas().findAbandonedIds(request.schemaIds()),
                     PinnedLoads.collectLocal(
                         catalog.getLeases(), transactions, request.version())));
     node.getTransport()
@@ -294,6 +295,7 @@ public final class Maintenance implements AutoCloseable {
             detector, snapshot.getState().removals(), checked.removals());
         removalDistributor.distributeMissingLoads(detector, inventory, checked.removals());
         collector.abortLoads(activity);
+        collector.dropTemporarySchemas(activity);
         repairer.runRepairs(round, repairs);
         boolean isCollected =
             collector.collectGarbage(

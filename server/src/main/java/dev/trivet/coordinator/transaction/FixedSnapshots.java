@@ -23,7 +23,7 @@ final class FixedSnapshots {
   static CatalogSnapshot followMerges(CatalogSnapshot fixed, Catalog catalog, long tableId) {
     CatalogSnapshot latest = catalog.openSnapshot();
     for (Table current : latest.getTables()) {
-      Table seen = fixed.getState().tables().get(current.name());
+      Table seen = fixed.getState().tables().get(current.getKey());
       if (current.id() == tableId && seen != null && differsOnlyByMerges(seen, current)) {
         List<ReplicaMap> maps = List.copyOf(latest.getState().replicaMaps().values());
         return fixed.withState(

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.transaction;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
@@ -27,7 +28,7 @@ public final class ObjectChanges {
     for (StoredRelation relation : relations) {
       if (relation instanceof View view) {
         requireViewAndDependents(view);
-        changes.add(new Change.DropView(view.name(), cascade));
+        changes.add(new Change.DropView(view.getKey(), cascade));
       } else {
         changes.add(transaction.prepareTableDrop(relation.id(), cascade));
       }
@@ -43,10 +44,10 @@ public final class ObjectChanges {
     transaction.stageChange(new Change.CreateView(view, replace));
   }
 
-  public void renameView(View view, String newName) {
+  public void renameView(View view, long schemaId, String newName) {
     requireViewAndDependents(view);
-    readSet.requireReadRelation(newName);
-    editObjects(List.of(new ObjectEdit.RenameView(view.id(), newName)));
+    readSet.requireReadRelation(RelationKeys.createKey(schemaId, newName));
+    editObjects(List.of(new ObjectEdit.RenameView(view.id(), schemaId, newName)));
   }
 
   public void editObjects(List<? extends ObjectEdit> edits) {
@@ -57,7 +58,7 @@ public final class ObjectChanges {
 
   /** Fails the commit if another transaction alters, replaces or drops the relation. */
   public void requireRelation(long relationId) {
-    readSet.findCommittedName(relationId).ifPresent(readSet::requireRelation);
+    readSet.findCommittedKey(relationId).ifPresent(readSet::requireRelation);
   }
 
   /** Fails the commit if another transaction changes the owner of the object. */
@@ -82,6 +83,6 @@ public final class ObjectChanges {
   }
 
   private void requireViewAndDependents(View view) {
-    readSet.requireRelationAndDependents(readSet.findCommittedName(view.id()).orElse(view.name()));
+    readSet.requireRelationAndDependents(readSet.findCommittedKey(view.id()).orElse(view.getKey()));
   }
 }

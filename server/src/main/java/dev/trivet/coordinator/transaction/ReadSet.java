@@ -4,6 +4,8 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.RelationKeys;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
@@ -20,7 +22,8 @@ import java.util.Set;
 
 /**
  * What a transaction has seen of other transactions' commits, and which of that its changes rely
- * on. Each {@code require} method adds a {@link Precondition} as of the current statement.
+ * on. Each {@code require} method adds a {@link Precondition} as of the current statement. The name
+ * of a relation is its {@link StoredRelation#getKey key}.
  */
 final class ReadSet {
   private final Set<Precondition> preconditions = new LinkedHashSet<>();
@@ -30,6 +33,9 @@ final class ReadSet {
 
   /** What each committed name denoted when this transaction first queried that relation. */
   private final Map<String, Precondition> firstReadRelations = new HashMap<>();
+
+  /** The same for the names of the schemas of those relations. */
+  private final Map<String, Precondition> firstReadSchemas = new HashMap<>();
 
   private boolean includesConcurrentRows;
   private CatalogState statementState = CatalogState.EMPTY;
@@ -53,9 +59,9 @@ final class ReadSet {
         .findAny();
   }
 
-  /** Returns the name of a relation before this transaction's changes. */
-  Optional<String> findCommittedName(long relationId) {
-    return statementState.findRelation(relationId).map(StoredRelation::name);
+  /** Returns the key of a relation before this transaction's changes. */
+  Optional<String> findCommittedKey(long relationId) {
+    return statementState.findRelation(relationId).map(StoredRelation::getKey);
   }
 
   void addPrecondition(Precondition precondition) {
@@ -82,7 +88,7 @@ final class ReadSet {
   void recordReads(Collection<Long> relationIds, CatalogState visibleState) {
     for (StoredRelation source : collectSources(relationIds, visibleState)) {
       firstReadVersions.putIfAbsent(source.id(), statementState.version());
-      findCommittedName(source.id()).ifPresent(this::recordRelation);
+      findCommittedKey(source.id()).ifPresent(this::recordRelation);
     }
   }
 
@@ -95,6 +101,15 @@ final class ReadSet {
 
   private void recordRelation(String name) {
     firstReadRelations.putIfAbsent(name, Precondition.SameRelation.of(statementState, name));
+    findSchema(name)
+        .ifPresent(
+            schema ->
+                firstReadSchemas.putIfAbsent(
+                    schema.name(), new Precondition.SameSchema(schema.name(), schema.id())));
+  }
+
+  private Optional<Schema> findSchema(String relationKey) {
+    return statementState.database().findSchema(RelationKeys.getSchemaId(relationKey));
   }
 
   /**
@@ -102,12 +117,15 @@ final class ReadSet {
    */
   void requireReadRelation(String name) {
     Optional.ofNullable(firstReadRelations.get(name)).ifPresent(preconditions::add);
+    findSchema(name)
+        .map(schema -> firstReadSchemas.get(schema.name()))
+        .ifPresent(preconditions::add);
   }
 
   /** Requires the rows as of the first query of the table: a later query may copy none of them. */
   void requireRows(long tableId) {
     long version = firstReadVersions.getOrDefault(tableId, statementState.version());
-    findCommittedName(tableId)
+    findCommittedKey(tableId)
         .ifPresent(
             name -> {
               requireDefinition(tableId);

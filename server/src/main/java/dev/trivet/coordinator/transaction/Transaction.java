@@ -8,6 +8,7 @@ import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -123,8 +124,8 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Fails the commit if {@code name} denoted another relation in an earlier query. */
-  public void requireReadRelation(String name) {
-    getReadSet().requireReadRelation(name);
+  public void requireReadRelation(long schemaId, String name) {
+    getReadSet().requireReadRelation(RelationKeys.createKey(schemaId, name));
   }
 
   public ObjectChanges getObjectChanges() {
@@ -137,7 +138,7 @@ public final class Transaction implements AutoCloseable {
 
   public Table createTable(String name, TableLayout layout, ObjectProperties properties) {
     checkOpen();
-    requireReadRelation(name);
+    requireReadRelation(properties.schemaId(), name);
     long tableId = transactions.reserveId(List.of());
     stageChange(new Change.CreateTable(tableId, name, layout, properties));
     return Table.createEmpty(tableId, name, layout).withProperties(properties);
@@ -150,7 +151,7 @@ public final class Transaction implements AutoCloseable {
 
   Change prepareTableDrop(long tableId, boolean cascade) {
     getReadSet().requireRows(tableId);
-    readSet.findCommittedName(tableId).ifPresent(readSet::requireRelationAndDependents);
+    readSet.findCommittedKey(tableId).ifPresent(readSet::requireRelationAndDependents);
     return new Change.DropTable(tableId, cascade);
   }
 
@@ -162,7 +163,7 @@ public final class Transaction implements AutoCloseable {
   /** Stages a change of the table's definition. The caller adapts the views that read the table. */
   public void alterTable(long tableId, Change change) {
     getReadSet().requireDefinition(tableId);
-    readSet.findCommittedName(tableId).ifPresent(readSet::requireRelationAndDependents);
+    readSet.findCommittedKey(tableId).ifPresent(readSet::requireRelationAndDependents);
     if (change instanceof Change.DropColumn) {
       // This transaction may have copied the column, but not its values in rows committed since.
       readSet.requireRows(tableId);
@@ -177,10 +178,10 @@ public final class Transaction implements AutoCloseable {
   }
 
   /** Conflicts as a drop does, because a copy of the table may take its name. */
-  public void renameTable(long tableId, String newName) {
+  public void renameTable(long tableId, long schemaId, String newName) {
     getReadSet().requireRows(tableId);
-    requireReadRelation(newName);
-    alterTable(tableId, new Change.RenameTable(tableId, newName));
+    requireReadRelation(schemaId, newName);
+    alterTable(tableId, new Change.RenameTable(tableId, schemaId, newName));
   }
 
   /**
@@ -227,7 +228,7 @@ public final class Transaction implements AutoCloseable {
   /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
   public RowChange beginRowChange(Table table, DeletionQueries queries) {
     getReadSet().requireDefinition(table.id());
-    readSet.findCommittedName(table.id()).ifPresent(readSet::requireReadRelation);
+    readSet.findCommittedKey(table.id()).ifPresent(readSet::requireReadRelation);
     boolean hasFixedSnapshot = repeatableRead && (hasQueried || !stagedChanges.isEmpty());
     CompactionBarrier barrier = transactions.getBarrier(table);
     Optional<LoadRecord> firstChange =

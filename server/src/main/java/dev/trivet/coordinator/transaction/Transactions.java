@@ -47,6 +47,7 @@ public final class Transactions {
   private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
   private final Map<Long, Set<Long>> addressedLoadIds = new ConcurrentHashMap<>();
   private final Set<CatalogSnapshot> statementSnapshots = ConcurrentHashMap.newKeySet();
+  private final TemporarySchemas temporarySchemas = new TemporarySchemas(this);
   private final AtomicInteger registeringCount = new AtomicInteger();
 
   public Transactions(
@@ -166,13 +167,24 @@ public final class Transactions {
    */
   public void abortLoads(List<Long> loadIds) {
     if (!loadIds.isEmpty()) {
-      var _ =
-          Futures.supplyAsync(() -> catalog.commitChanges(List.of(new Change.AbortLoads(loadIds))))
-              .exceptionally(_ -> 0L)
-              .completeOnTimeout(0L, ABORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
-              .join();
+      commitCleanup(new Change.AbortLoads(loadIds));
       loadIds.forEach(this::releaseLoad);
     }
+  }
+
+  /**
+   * Submits a change that the leader repeats if it fails, waits briefly for it, and never throws.
+   */
+  void commitCleanup(Change change) {
+    var _ =
+        Futures.supplyAsync(() -> catalog.commitChanges(List.of(change)))
+            .exceptionally(_ -> 0L)
+            .completeOnTimeout(0L, ABORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+            .join();
+  }
+
+  public TemporarySchemas getTemporarySchemas() {
+    return temporarySchemas;
   }
 
   /**

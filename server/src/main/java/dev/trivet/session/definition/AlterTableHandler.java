@@ -2,13 +2,20 @@ package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Privilege;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
+import java.util.List;
 
 /** ALTER TABLE that changes columns. */
 public record AlterTableHandler(Statement.AlterTable alter) implements DefinitionHandler {
   @Override
   public String getTag() {
     return "ALTER TABLE";
+  }
+
+  @Override
+  public List<QualifiedName> listTargets() {
+    return List.of(alter.table());
   }
 
   @Override

@@ -2,9 +2,11 @@ package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Privilege;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.TableDefinition;
 import dev.trivet.sql.binder.TableDefinitions;
+import java.util.List;
 
 /** CREATE TABLE with a column list. */
 public record CreateTableHandler(Statement.CreateTable create) implements DefinitionHandler {
@@ -14,15 +16,21 @@ public record CreateTableHandler(Statement.CreateTable create) implements Defini
   }
 
   @Override
+  public List<QualifiedName> listTargets() {
+    return List.of(create.table());
+  }
+
+  @Override
   public void stageChanges(DefinitionContext context, Transaction transaction) {
-    new RelationChanges(context, transaction)
+    RelationChanges changes = new RelationChanges(context, transaction);
+    changes
         .prepareCreation(create.table(), create.ifNotExists())
         .ifPresent(
-            properties -> {
+            schema -> {
               TableDefinition definition =
                   TableDefinitions.define(
                       create, name -> context.resolveTable(name, Privilege.SELECT));
-              transaction.createTable(definition.name(), definition.layout(), properties);
+              changes.createTable(schema, definition, create.commitAction());
             });
   }
 }

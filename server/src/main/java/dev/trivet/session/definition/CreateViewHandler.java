@@ -2,19 +2,22 @@ package dev.trivet.session.definition;
 
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectKind;
-import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.View;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.Identifiers;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.TableDefinitions;
-import java.util.Comparator;
+import dev.trivet.sql.binder.ViewText;
 import java.util.List;
 import java.util.Map;
 
@@ -26,18 +29,21 @@ public record CreateViewHandler(Statement.CreateView create) implements Definiti
   }
 
   @Override
+  public List<QualifiedName> listTargets() {
+    return List.of(create.view());
+  }
+
+  @Override
   public void stageChanges(DefinitionContext context, Transaction transaction) {
-    BoundQuery query =
-        new Binder(context.getSnapshot(), context, Parameters.NONE)
-            .forDescription()
-            .bindQuery(create.query());
-    ObjectProperties properties =
-        new RelationChanges(context, transaction)
-            .prepareCreation(create.view(), false)
-            .orElseThrow();
+    Binder binder = new Binder(context.getSnapshot(), context, Parameters.NONE).forDescription();
+    BoundQuery query = binder.bindQuery(create.query());
+    ViewText text = binder.createViewText(create);
+    RelationChanges changes = new RelationChanges(context, transaction);
+    Schema schema = changes.prepareCreation(qualifyName(query, context), false).orElseThrow();
     List<String> columnNames =
         TableDefinitions.applyColumnNames(create.view(), create.columnNames(), query);
-    StoredRelation existing = context.getResolver().findRelation(create.view()).orElse(null);
+    StoredRelation existing =
+        context.getResolver().findInSchema(schema, create.view().name()).orElse(null);
     long id = ObjectIds.createId();
     if (create.orReplace() && existing != null) {
       context.getAccess().checkPrivilege(existing, Privilege.OWN);
@@ -45,24 +51,40 @@ public record CreateViewHandler(Statement.CreateView create) implements Definiti
           .prepareReplacement(transaction, columnNames, query.declaredTypes());
       id = existing.id();
     }
-    List<StoredRelation> inputs =
-        query.relationIds().stream()
-            .flatMap(inputId -> context.getSnapshot().getState().findRelation(inputId).stream())
-            .sorted(Comparator.comparing(StoredRelation::name))
-            .toList();
+
     transaction
         .getObjectChanges()
         .createView(
             new View(
                 id,
                 existing == null ? Identifiers.truncateName(create.view().name()) : existing.name(),
-                properties,
-                create.queryText(),
+                changes.createProperties(schema),
+                text.sql(),
                 columnNames,
-                inputs.stream().map(StoredRelation::name).toList(),
-                inputs.stream().map(StoredRelation::id).toList(),
+                List.copyOf(text.dependencyIds().keySet()),
+                List.copyOf(text.dependencyIds().values()),
                 context.getTimeZone().getId(),
                 Map.of()),
             create.orReplace());
+  }
+
+  /** A view that reads a temporary relation is temporary too. */
+  private QualifiedName qualifyName(BoundQuery query, DefinitionContext context) {
+    QualifiedName name = create.view();
+    if (query.relationIds().stream()
+        .flatMap(id -> context.getSnapshot().getState().findRelation(id).stream())
+        .noneMatch(context.getAccess()::isSessionObject)) {
+      return name;
+    }
+    if (name.schema() == null) {
+      context.sendNotice("view \"" + name + "\" will be a temporary view");
+      return name.withSchema(Schema.TEMPORARY_ALIAS);
+    }
+    if (context.getResolver().findCreationSchema(name).isPresent()) {
+      throw new TrivetException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "permanent view \"" + name + "\" cannot read a temporary relation");
+    }
+    return name;
   }
 }

@@ -26,12 +26,14 @@ public interface DefinitionContext extends SessionContext {
   /** Returns nothing if the view's text no longer binds, as after an upgrade. */
   Optional<List<DataType>> findViewTypes(View view);
 
+  TemporarySchema getTemporarySchema();
+
   void sendNotice(String message);
 
   void sendWarning(SqlState sqlState, String message);
 
   default NameResolver getResolver() {
-    return new NameResolver(getSnapshot(), getAccess(), getVirtualTables());
+    return new NameResolver(getSnapshot(), getAccess(), getVirtualTables(), getSearchPath());
   }
 
   /** Returns the stored table {@code name}, if the current role has {@code privilege} on it. */

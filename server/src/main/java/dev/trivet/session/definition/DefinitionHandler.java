@@ -1,6 +1,8 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.QualifiedName;
+import java.util.List;
 
 /** Runs one statement that changes only the catalog. */
 public interface DefinitionHandler {
@@ -10,6 +12,13 @@ public interface DefinitionHandler {
   /** Returns whether a READ ONLY user may run the statement, given the privileges that it needs. */
   default boolean changesOnlyRoles() {
     return false;
+  }
+
+  /**
+   * Returns the relations that the statement changes. A READ ONLY user may change temporary ones.
+   */
+  default List<QualifiedName> listTargets() {
+    return List.of();
   }
 
   void stageChanges(DefinitionContext context, Transaction transaction);

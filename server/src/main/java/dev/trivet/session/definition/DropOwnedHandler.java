@@ -4,16 +4,16 @@ import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
-import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
-/** DROP OWNED: drops the roles' relations, and revokes their grants. */
+/** DROP OWNED: drops the roles' relations and schemas, and revokes their grants. */
 public record DropOwnedHandler(Statement.DropOwned drop) implements DefinitionHandler {
   @Override
   public String getTag() {
@@ -25,18 +25,19 @@ public record DropOwnedHandler(Statement.DropOwned drop) implements DefinitionHa
     List<Long> roleIds =
         drop.roles().stream().map(name -> context.resolveRole(name, Privilege.USAGE).id()).toList();
     CatalogState state = context.getSnapshot().getState();
-    if (state.database().schemas().stream()
-        .anyMatch(schema -> roleIds.contains(schema.getOwnerId()))) {
-      throw SqlException.unsupported("DROP OWNED of the owner of a schema", 0);
-    }
+    List<Schema> schemas =
+        state.database().schemas().stream()
+            .filter(schema -> !schema.isTemporary() && roleIds.contains(schema.getOwnerId()))
+            .toList();
+    schemas.forEach(schema -> transaction.getObjectChanges().requireOwner(schema.id()));
     List<StoredRelation> relations =
         state
             .streamRelations()
             .filter(relation -> roleIds.contains(relation.getOwnerId()))
-            .sorted(Comparator.comparing(StoredRelation::name))
+            .sorted(Comparator.comparing(StoredRelation::getKey))
             .toList();
     relations.forEach(relation -> transaction.getObjectChanges().requireOwner(relation.id()));
-    new RelationChanges(context, transaction).dropRelations(relations, drop.cascade());
+    new RelationChanges(context, transaction).dropObjects(schemas, relations, drop.cascade());
     transaction
         .getObjectChanges()
         .editObjects(roleIds.stream().map(roleId -> createRevocation(roleId, context)).toList());

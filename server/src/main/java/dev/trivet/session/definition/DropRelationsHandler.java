@@ -2,6 +2,7 @@ package dev.trivet.session.definition;
 
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.NameResolver;
 import java.util.List;
@@ -11,6 +12,11 @@ public record DropRelationsHandler(Statement.DropRelations drop) implements Defi
   @Override
   public String getTag() {
     return "DROP " + drop.kind();
+  }
+
+  @Override
+  public List<QualifiedName> listTargets() {
+    return drop.names();
   }
 
   @Override

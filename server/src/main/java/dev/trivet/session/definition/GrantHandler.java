@@ -3,14 +3,12 @@ package dev.trivet.session.definition;
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Privilege;
-import dev.trivet.catalog.StoredRelation;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -53,12 +51,7 @@ public record GrantHandler(Statement.Grant grant) implements DefinitionHandler {
       return Stream.of(named);
     }
     context.getAccess().checkPrivilege(named, Privilege.USAGE);
-    return context
-        .getSnapshot()
-        .getState()
-        .streamRelations()
-        .filter(relation -> relation.properties().schemaId() == named.id())
-        .sorted(Comparator.comparing(StoredRelation::name));
+    return context.getSnapshot().getState().listRelations(named.id()).stream();
   }
 
   /** As in PostgreSQL, a missing grant option is only a warning if the role has some privilege. */

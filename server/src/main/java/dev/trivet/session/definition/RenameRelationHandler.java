@@ -1,18 +1,31 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.SqlException;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.NameResolver;
+import java.util.List;
+import java.util.Objects;
 
-/** ALTER TABLE or ALTER VIEW with RENAME TO. As in PostgreSQL, the former accepts a view too. */
+/**
+ * ALTER TABLE or ALTER VIEW with RENAME TO or SET SCHEMA. As in PostgreSQL, the former accepts a
+ * view too.
+ */
 public record RenameRelationHandler(Statement.RenameRelation rename) implements DefinitionHandler {
   @Override
   public String getTag() {
     return "ALTER " + rename.kind();
+  }
+
+  @Override
+  public List<QualifiedName> listTargets() {
+    return List.of(rename.name());
   }
 
   @Override
@@ -24,14 +37,28 @@ public record RenameRelationHandler(Statement.RenameRelation rename) implements 
       return;
     }
     context.getAccess().checkPrivilege(relation, Privilege.OWN);
-    context
-        .getAccess()
-        .checkPrivilege(context.getSnapshot().getState().getSchema(relation), Privilege.CREATE);
+    Schema schema = getNewSchema(relation, context);
+    context.getAccess().checkPrivilege(schema, Privilege.CREATE);
+    if (rename.newName() == null && schema.id() == relation.getSchemaId()) {
+      return;
+    }
+    String newName = Objects.requireNonNullElse(rename.newName(), relation.name());
     switch (relation) {
       case Table table ->
           transaction.renameTable(
-              NameResolver.requireKind(table, rename.kind()).id(), rename.newName());
-      case View view -> transaction.getObjectChanges().renameView(view, rename.newName());
+              NameResolver.requireKind(table, rename.kind()).id(), schema.id(), newName);
+      case View view -> transaction.getObjectChanges().renameView(view, schema.id(), newName);
     }
+  }
+
+  private Schema getNewSchema(StoredRelation relation, DefinitionContext context) {
+    Schema current = context.getSnapshot().getState().getSchema(relation);
+    if (rename.newSchema() == null) {
+      return current;
+    }
+    if (current.isTemporary() || rename.newSchema().equals(Schema.TEMPORARY_ALIAS)) {
+      throw SqlException.unsupported("a move into or out of a temporary schema", 0);
+    }
+    return context.getResolver().getSchema(rename.newSchema());
   }
 }

@@ -69,9 +69,9 @@ final class TableAlteration {
       if (!drop.cascade()) {
         throw createViewError("drop column \"%s\" of".formatted(drop.name()), table, view);
       }
-      if (context.getSnapshot().findView(view.name()).isPresent()) {
+      if (context.getSnapshot().getState().findRelation(view.id()).isPresent()) {
         transaction.getObjectChanges().dropRelations(List.of(view), true);
-        applyChange(new Change.DropView(view.name(), true));
+        applyChange(new Change.DropView(view.getKey(), true));
       }
     }
     stageChange(new Change.DropColumn(tableId, index));

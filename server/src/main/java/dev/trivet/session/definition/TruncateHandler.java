@@ -2,7 +2,9 @@ package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Privilege;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
+import java.util.List;
 
 /** TRUNCATE. */
 public record TruncateHandler(Statement.Truncate truncate) implements DefinitionHandler {
@@ -12,7 +14,13 @@ public record TruncateHandler(Statement.Truncate truncate) implements Definition
   }
 
   @Override
+  public List<QualifiedName> listTargets() {
+    return truncate.tables();
+  }
+
+  @Override
   public void stageChanges(DefinitionContext context, Transaction transaction) {
+    truncate.tables().forEach(context.getResolver()::checkSchemaExists);
     truncate
         .tables()
         .forEach(

@@ -24,6 +24,7 @@ import dev.trivet.session.SessionState;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.setting.Setting;
 import dev.trivet.session.setting.SettingDefinitions;
+import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.storage.statistics.ColumnStatistics;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableLayout;
@@ -33,6 +34,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,6 +56,11 @@ public record SystemTables(StatementContext context) implements CatalogSource {
   @Override
   public AccessControl getAccess() {
     return context.getAccess();
+  }
+
+  @Override
+  public NameResolver getResolver() {
+    return context.getResolver();
   }
 
   @Override
@@ -100,7 +107,7 @@ public record SystemTables(StatementContext context) implements CatalogSource {
               .getClusterQueries()
               .listOperators(user)
               .flatMap(QueryOperators::streamRows);
-      case "loads" -> streamVisibleLoads().map(SystemTables::describeLoad);
+      case "loads" -> describeVisibleLoads();
       case "tables" ->
           getSnapshot().getTables().stream()
               .filter(getAccess()::hasAnyPrivilege)
@@ -108,20 +115,32 @@ public record SystemTables(StatementContext context) implements CatalogSource {
       case "columns" ->
           getSnapshot().getTables().stream()
               .filter(table -> getAccess().hasPrivilege(table, Privilege.SELECT))
-              .flatMap(SystemTables::describeColumns);
+              .flatMap(this::describeColumns);
       default -> throw new IllegalArgumentException("no system table " + tableName);
     };
   }
 
-  private Stream<LoadRecord> streamVisibleLoads() {
-    boolean seesAll = getAccess().canReadAllTables();
-    Set<Long> tableIds =
-        getSnapshot().getTables().stream()
+  private Stream<CatalogRow> describeVisibleLoads() {
+    boolean seesDroppedTables = getAccess().canReadAllTables();
+    List<Table> tables = getSnapshot().getTables();
+    Set<Long> tableIds = tables.stream().map(Table::id).collect(Collectors.toSet());
+    Map<Long, String> visibleSchemaNames =
+        tables.stream()
             .filter(getAccess()::hasAnyPrivilege)
-            .map(Table::id)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toMap(Table::id, this::getSchemaName));
     return getSnapshot().getLoadRecords().stream()
-        .filter(load -> seesAll || tableIds.contains(load.tableId()));
+        .filter(
+            load ->
+                tableIds.contains(load.tableId())
+                    ? visibleSchemaNames.containsKey(load.tableId())
+                    : seesDroppedTables)
+        .map(
+            load ->
+                describeLoad(load).setValue("schema_name", visibleSchemaNames.get(load.tableId())));
+  }
+
+  private String getSchemaName(Table table) {
+    return getSnapshot().getState().getSchema(table).name();
   }
 
   private CatalogRow describeSetting(Setting setting) {
@@ -237,6 +256,7 @@ public record SystemTables(StatementContext context) implements CatalogSource {
     List<String> names = table.getColumnNames();
     return new CatalogRow()
         .setValue("table_name", table.name())
+        .setValue("schema_name", getSchemaName(table))
         .setValue("distribution", formatName(layout.distribution()))
         .setValue(
             "distribution_key",
@@ -250,9 +270,10 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("stored_bytes", table.getStoredBytes());
   }
 
-  private static Stream<CatalogRow> describeColumns(Table table) {
+  private Stream<CatalogRow> describeColumns(Table table) {
     return IntStream.range(0, table.layout().columns().size())
-        .mapToObj(index -> describeColumn(table, index));
+        .mapToObj(
+            index -> describeColumn(table, index).setValue("schema_name", getSchemaName(table)));
   }
 
   private static CatalogRow describeColumn(Table table, int index) {

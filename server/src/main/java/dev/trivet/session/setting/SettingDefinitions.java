@@ -10,6 +10,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.node.ExecutionOptions;
 import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.session.SessionManager;
+import dev.trivet.sql.SearchPath;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -41,6 +42,8 @@ public final class SettingDefinitions {
   static final Setting SESSION_USER = defineConstant("session_authorization", "").withReporting();
   static final Setting SUPERUSER = defineConstant("is_superuser", "off").withReporting();
   public static final Setting ROLE = defineText("role", NO_ROLE);
+  public static final Setting SEARCH_PATH =
+      new Setting("search_path", SearchPath.DEFAULT_TEXT, SearchPath::checkText);
   public static final Setting DEFAULT_ISOLATION = defineIsolation("default_transaction_isolation");
   public static final Setting ISOLATION = defineIsolation("transaction_isolation");
   public static final Setting DEFAULT_READ_ONLY =
@@ -98,7 +101,13 @@ public final class SettingDefinitions {
     SortedMap<String, Setting> settings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     Stream.of(
             Stream.of(
-                STATEMENT_TIMEOUT, TIME_ZONE, APPLICATION_NAME, SESSION_USER, SUPERUSER, ROLE),
+                STATEMENT_TIMEOUT,
+                TIME_ZONE,
+                APPLICATION_NAME,
+                SESSION_USER,
+                SUPERUSER,
+                ROLE,
+                SEARCH_PATH),
             Stream.of(
                 IDLE_TRANSACTION_TIMEOUT,
                 DEFAULT_ISOLATION,
@@ -140,8 +149,7 @@ public final class SettingDefinitions {
         defineFixed("DateStyle", "ISO, MDY", "iso|mdy|iso, *mdy").withReporting(),
         defineFixed("idle_session_timeout", "0", "0"),
         defineFixed("IntervalStyle", "postgres", "postgres").withReporting(),
-        defineFixed("standard_conforming_strings", "on", "on|true").withReporting(),
-        defineFixed("search_path", "public", "(\"?(\\$user|pg_catalog|public)\"?(, *|$)){1,3}"));
+        defineFixed("standard_conforming_strings", "on", "on|true").withReporting());
   }
 
   /** Settings that clients send as a matter of course, and that change no result here. */

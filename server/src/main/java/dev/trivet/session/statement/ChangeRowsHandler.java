@@ -20,7 +20,7 @@ record ChangeRowsHandler(Statement.ChangeRows statement) implements StatementHan
   public Result execute(StatementContext context, QueryRecord record) {
     RowChangeCommands changes = new RowChangeCommands(context, record);
     String command = statement.isUpdate() ? "UPDATE" : "DELETE";
-    Transaction transaction = context.beginWrite(command);
+    Transaction transaction = context.beginRowWrite(command, statement.table());
     Table table =
         context.resolveTable(
             statement.table(), statement.isUpdate() ? Privilege.UPDATE : Privilege.DELETE);

@@ -24,7 +24,7 @@ record CopyFromHandler(Statement.CopyFrom copy) implements StatementHandler {
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
     LoadCommands loads = new LoadCommands(context, record);
-    Transaction transaction = context.beginWrite("COPY FROM");
+    Transaction transaction = context.beginRowWrite("COPY FROM", copy.table());
     Table table = context.resolveTable(copy.table(), Privilege.INSERT);
     CopyFormat format = CopyFormat.parse(copy.options());
     List<String> fieldNames =

@@ -1,6 +1,6 @@
 package dev.trivet.session.statement;
 
-import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.Table;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.session.StatementContext;
@@ -22,16 +22,15 @@ record CreateTableAsHandler(Statement.CreateTableAs create) implements Statement
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
     context.getSnapshot().checkNotBehind();
-    Transaction transaction = context.beginWrite("CREATE TABLE AS");
-    Optional<ObjectProperties> properties =
-        new RelationChanges(context, transaction)
-            .prepareCreation(create.table(), create.ifNotExists());
-    if (properties.isEmpty()) {
+    Transaction transaction = context.beginDefinition("CREATE TABLE AS", List.of(create.table()));
+    RelationChanges changes = new RelationChanges(context, transaction);
+    Optional<Schema> schema = changes.prepareCreation(create.table(), create.ifNotExists());
+    if (schema.isEmpty()) {
       return Result.ofTag("CREATE TABLE AS");
     }
     BoundQuery query = context.createBinder().bindStoredQuery(create);
     TableDefinition definition = TableDefinitions.define(create, query);
-    Table table = transaction.createTable(definition.name(), definition.layout(), properties.get());
+    Table table = changes.createTable(schema.get(), definition, create.commitAction());
     LoadCommands loads = new LoadCommands(context, record);
     return loads.finishLoad(
         "SELECT " + loads.loadQuery(transaction, table, query, UnaryOperator.identity()));

@@ -15,7 +15,9 @@ record DefinitionStatementHandler(DefinitionHandler definition, long stagedBytes
     context.getSnapshot().checkNotBehind();
     String tag = definition.getTag();
     Transaction transaction =
-        definition.changesOnlyRoles() ? context.beginAuthorizedWrite(tag) : context.beginWrite(tag);
+        definition.changesOnlyRoles()
+            ? context.beginAuthorizedWrite(tag)
+            : context.beginDefinition(tag, definition.listTargets());
     context.getSession().transaction().addStagedBytes(stagedBytes);
     definition.stageChanges(context, transaction);
     return Result.ofTag(tag);

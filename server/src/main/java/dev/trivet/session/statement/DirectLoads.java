@@ -17,8 +17,8 @@ import dev.trivet.session.SessionState;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.result.Result;
 import dev.trivet.session.result.ResultColumn;
-import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
+import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
@@ -82,7 +82,8 @@ final class DirectLoads {
   }
 
   private static Table resolveTable(Bytes tableName, StatementContext context) {
-    return context.resolveTable(new QualifiedName(null, tableName.toString(), 0), Privilege.INSERT);
+    return context.resolveTable(
+        SqlParser.parseQualifiedName(tableName.toString()), Privilege.INSERT);
   }
 
   private static @Nullable Bytes bindArgument(Statement.Call call, StatementContext context) {
@@ -100,7 +101,7 @@ final class DirectLoads {
   }
 
   private Result beginLoad(Table table, Transaction transaction, StatementContext context) {
-    String label = context.getSession().settings().getLoadLabel();
+    String label = context.getLoadLabel(table);
     context.getSession().labelGuard().checkNotStale(label);
     Optional<Load> load = LoadCommands.beginLoad(context, transaction, table);
     open = new DirectLoad(transaction, label, table, load.orElse(null));

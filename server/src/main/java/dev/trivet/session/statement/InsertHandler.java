@@ -20,11 +20,11 @@ record InsertHandler(Statement.Insert insert, String sql) implements StatementHa
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
     LoadCommands loads = new LoadCommands(context, record);
-    Transaction transaction = context.beginWrite("INSERT");
+    Transaction transaction = context.beginRowWrite("INSERT", insert.table());
     BoundInsert bound = context.createBinder().bindInsert(insert);
     // Uncommitted rows have no version that would distinguish those of two transactions.
     boolean hasSource =
-        !context.getSession().settings().getLoadLabel().isEmpty()
+        !context.getLoadLabel(bound.table()).isEmpty()
             && !context.hasUnversionedRead()
             && transaction.readsOnlyCommittedRows(
                 bound.query().relationIds(), context.getSnapshot());

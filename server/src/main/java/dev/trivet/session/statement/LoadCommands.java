@@ -24,7 +24,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
 
   /** Begins a load, unless the session's load label is already committed. */
   static Optional<Load> beginLoad(StatementContext context, Transaction transaction, Table table) {
-    String label = context.getSession().settings().getLoadLabel();
+    String label = context.getLoadLabel(table);
     context.getSession().labelGuard().checkTable(label, table.name());
     if (!label.isEmpty() && transaction.skipLoadIfCommitted(label, table, context.getSnapshot())) {
       context.getSession().labelGuard().reportSkippedLoad(label);
@@ -52,7 +52,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   /** Returns nothing if the session's load label is already committed. */
   Optional<OpenLoad> openLoad(Transaction transaction, Table table) {
     SessionState session = context.getSession();
-    String label = session.settings().getLoadLabel();
+    String label = context.getLoadLabel(table);
     Optional<OpenLoad> open =
         session
             .transaction()
@@ -86,7 +86,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
         load.map(open -> writeRows(open, table, rows))
             .orElseGet(() -> RowChecksum.computeChecksum(table, rows, _ -> {}));
     SessionState session = context.getSession();
-    recordRows(session, session.settings().getLoadLabel(), table, addSource.apply(checksum));
+    recordRows(session, context.getLoadLabel(table), table, addSource.apply(checksum));
     record.setRowCount(load.isPresent() ? checksum.rowCount() : 0);
     return record.getRowCount();
   }

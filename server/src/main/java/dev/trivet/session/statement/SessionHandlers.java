@@ -35,10 +35,7 @@ final class SessionHandlers {
     }
   }
 
-  /**
-   * DISCARD. A session has no cached plans, sequences or temporary tables, so only ALL has an
-   * effect.
-   */
+  /** DISCARD. A session has no cached plans or sequences. */
   record Discard(String target) implements StatementHandler {
     @Override
     public Result execute(StatementContext context, QueryRecord record) {
@@ -52,6 +49,11 @@ final class SessionHandlers {
         session.settings().resetAll();
         session.objects().closeStatements();
         session.objects().closePortals();
+      }
+      if (target.equals("ALL") || target.equals("TEMP")) {
+        session
+            .temporarySchema()
+            .discardRelations(context, session.transaction()::beginTemporaryWrite);
       }
       return Result.ofTag("DISCARD " + target);
     }

@@ -39,7 +39,7 @@ final class SourceHash {
   private static List<String> describeRelations(Collection<Long> ids, CatalogState state) {
     return ids.stream()
         .flatMap(id -> state.findRelation(id).stream())
-        .sorted(Comparator.comparing(StoredRelation::name))
+        .sorted(Comparator.comparing(StoredRelation::getKey))
         .map(relation -> describeRelation(relation, state))
         .toList();
   }

@@ -28,8 +28,8 @@ record SqlDeletionQueries(SessionState session) implements DeletionQueries {
     try (QueryResult result =
         runQuery(
             state,
-            "SELECT load_id, sum(row_count)::bigint FROM %s GROUP BY 1"
-                .formatted(quoteName(deletions)))) {
+            "SELECT load_id, sum(row_count)::bigint FROM deletions GROUP BY 1",
+            Map.of("deletions", deletions))) {
       for (Batch batch; (batch = result.read()) != null; ) {
         long[] loadIds = ((LongVector) batch.getColumn(0)).values();
         long[] counts = ((LongVector) batch.getColumn(1)).values();
@@ -45,10 +45,9 @@ record SqlDeletionQueries(SessionState session) implements DeletionQueries {
   public boolean hasCommonRow(CatalogState state, Table first, Table second) {
     String sql =
         """
-        SELECT 1 FROM %s a JOIN %s b USING (section_key, load_id, word_index)
-        WHERE a.row_bits & b.row_bits <> 0 LIMIT 1"""
-            .formatted(quoteName(first), quoteName(second));
-    try (QueryResult result = runQuery(state, sql)) {
+        SELECT 1 FROM a JOIN b USING (section_key, load_id, word_index)
+        WHERE a.row_bits & b.row_bits <> 0 LIMIT 1""";
+    try (QueryResult result = runQuery(state, sql, Map.of("a", first, "b", second))) {
       return result.getRowCount() > 0;
     }
   }
@@ -68,13 +67,9 @@ record SqlDeletionQueries(SessionState session) implements DeletionQueries {
                     .withSettings(TRANSLATION_SETTINGS)));
   }
 
-  private QueryResult runQuery(CatalogState state, String sql) {
+  private QueryResult runQuery(CatalogState state, String sql, Map<String, Table> tables) {
     StatementContext context = StatementContext.createInternal(session, state);
     return QueryCommands.runInternalQuery(
-        context, context.createBinder().bindQuery(SqlParser.parseQuery(sql)), null);
-  }
-
-  private static String quoteName(Table table) {
-    return "public.\"" + table.name().replace("\"", "\"\"") + "\"";
+        context, context.createBinder().bindQuery(SqlParser.parseQuery(sql), tables), null);
   }
 }

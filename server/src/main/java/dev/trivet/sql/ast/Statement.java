@@ -39,9 +39,15 @@ public sealed interface Statement {
   record AlterTable(QualifiedName table, boolean ifExists, List<Alteration> alterations)
       implements Statement {}
 
-  /** CREATE TABLE with a column list. */
+  /**
+   * CREATE TABLE with a column list. TEMPORARY becomes the schema {@code pg_temp}, as for a view.
+   */
   record CreateTable(
-      QualifiedName table, boolean ifNotExists, List<TableElement> columns, Placement placement)
+      QualifiedName table,
+      boolean ifNotExists,
+      List<TableElement> columns,
+      Placement placement,
+      CommitAction commitAction)
       implements Statement {}
 
   /** CREATE TABLE AS. WITH NO DATA becomes LIMIT 0 in {@code query}. */
@@ -51,21 +57,41 @@ public sealed interface Statement {
       List<String> columnNames,
       Query query,
       boolean withData,
-      Placement placement)
+      Placement placement,
+      CommitAction commitAction)
       implements Statement {}
 
-  /** {@code queryText} is the text of {@code query}, which the catalog stores. */
+  /**
+   * {@code queryText} is the text of {@code query}, which follows {@code queryOffset} code points
+   * of the script.
+   */
   record CreateView(
       QualifiedName view,
       boolean orReplace,
       List<String> columnNames,
       Query query,
-      String queryText)
+      String queryText,
+      int queryOffset)
       implements Statement {}
 
-  /** ALTER TABLE or ALTER VIEW with RENAME TO. */
-  record RenameRelation(ObjectKind kind, QualifiedName name, boolean ifExists, String newName)
+  /** ALTER TABLE or ALTER VIEW with RENAME TO or SET SCHEMA. A null component does not change. */
+  record RenameRelation(
+      ObjectKind kind,
+      QualifiedName name,
+      boolean ifExists,
+      @Nullable String newSchema,
+      @Nullable String newName)
       implements Statement {}
+
+  /** CREATE SCHEMA. A null {@code name} means that of {@code owner}. */
+  record CreateSchema(@Nullable String name, boolean ifNotExists, RoleName owner)
+      implements Statement {}
+
+  /** ALTER SCHEMA with RENAME TO. */
+  record RenameSchema(String name, String newName) implements Statement {}
+
+  /** DROP SCHEMA. */
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements Statement {}
 
   /** DROP TABLE or DROP VIEW. */
   record DropRelations(
@@ -233,6 +259,14 @@ public sealed interface Statement {
    */
   record Placement(DistributionKind kind, List<String> keyColumns, @Nullable String sortColumn) {
     public static final Placement DEFAULT = new Placement(DistributionKind.HASH, List.of(), null);
+  }
+
+  /** The ON COMMIT clause of a temporary table. */
+  enum CommitAction {
+    UNSPECIFIED,
+    PRESERVE_ROWS,
+    DELETE_ROWS,
+    DROP
   }
 
   /** The forms of the DISTRIBUTED clause. */

@@ -36,6 +36,7 @@ final class BindContext {
   private final ExpressionMatcher matcher;
   private final List<Column> references = new ArrayList<>();
   private final List<RelationUse> relationUses = new ArrayList<>();
+  private final List<NameBinding> nameBindings = new ArrayList<>();
   private BiFunction<Table, Relation, Relation> tableEditor = (_, relation) -> relation;
   private @Nullable View currentView;
   private int nestingDepth;
@@ -92,8 +93,14 @@ final class BindContext {
     return relationUses;
   }
 
+  /** Returns the modifiable list of the relation names bound so far, also those in views. */
+  List<NameBinding> getNameBindings() {
+    return nameBindings;
+  }
+
   NameResolver getResolver() {
-    return new NameResolver(snapshot, session.getAccess(), session.getVirtualTables());
+    return new NameResolver(
+        snapshot, session.getAccess(), session.getVirtualTables(), session.getSearchPath());
   }
 
   /** Changes the columns that names can refer to in each table, without changing its scan. */

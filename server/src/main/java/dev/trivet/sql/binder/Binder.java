@@ -16,8 +16,11 @@ import dev.trivet.sql.planner.ErrorDeferral;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanProperties;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Binds one statement, and returns no plan that needs a privilege which the session lacks. */
@@ -45,14 +48,38 @@ public final class Binder {
   }
 
   public BoundQuery bindQuery(Query query) {
+    return bindQuery(query, Map.of());
+  }
+
+  /** Binds a query in which the keys of {@code tables} denote these, without a privilege check. */
+  public BoundQuery bindQuery(Query query, Map<String, Table> tables) {
+    Map<String, Relation> scans = new HashMap<>();
+    new TreeMap<>(tables)
+        .forEach(
+            (name, table) ->
+                scans.put(
+                    name,
+                    Relation.of(
+                        context
+                            .getPlans()
+                            .share(
+                                new RelationBinder(context)
+                                    .bindScan(table, table.layout())
+                                    .plan()))));
     context.getSettings().prepareBinding(query, context);
-    Relation relation = new QueryBinder(context).bindQuery(query, Scope.EMPTY);
+    Relation relation =
+        new QueryBinder(context).bindQuery(query, Scope.EMPTY.withCommonTables(scans));
     PlanNode root = finishPlan(relation);
     if (!relation.resultOrder().isEmpty()
         && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.resultOrder()))) {
       root = new PlanNode.Sort(root, relation.resultOrder(), 0, PlanNode.Sort.NO_LIMIT);
     }
-    return createBoundQuery(root, relation, guarded -> guarded.bindQuery(query));
+    return createBoundQuery(root, relation, guarded -> guarded.bindQuery(query, tables));
+  }
+
+  /** Returns what the catalog stores of a view, after {@link #bindQuery} of its query. */
+  public ViewText createViewText(Statement.CreateView create) {
+    return ViewText.create(create, context);
   }
 
   /** Binds the query of CREATE TABLE AS, whose result columns have their declared types. */

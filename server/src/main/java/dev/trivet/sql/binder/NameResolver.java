@@ -15,23 +15,27 @@ import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.sql.Identifiers;
+import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the names in a statement into catalog objects, as the role of {@code access} sees them. */
 public record NameResolver(
-    CatalogSnapshot snapshot, AccessControl access, VirtualTables virtualTables) {
-  static final String CATALOG_SCHEMA = "pg_catalog";
-
-  /** The schemas that an unqualified name tries, after {@code pg_catalog}. */
-  private static final List<String> SEARCH_PATH = List.of(Schema.PUBLIC_NAME);
+    CatalogSnapshot snapshot,
+    AccessControl access,
+    VirtualTables virtualTables,
+    SearchPath searchPath) {
 
   /** Throws if the catalog may be old, because a view can be read without any scan. */
   public Optional<StoredRelation> findRelation(QualifiedName name) {
     snapshot.checkNotBehind();
+    if (findSystemSchema(name).isPresent()) {
+      return Optional.empty();
+    }
     return listSchemas(name).stream()
         .flatMap(schema -> findInSchema(schema, name.name()).stream())
         .findFirst();
@@ -39,7 +43,7 @@ public record NameResolver(
 
   /** Returns the table or view of this name, which must not be that of a system table. */
   public StoredRelation getRelation(QualifiedName name) {
-    if (findVirtualTable(name).isPresent()) {
+    if (findSystemSchema(name).isPresent()) {
       throw createNotTableError(name);
     }
     return findRelation(name)
@@ -58,22 +62,80 @@ public record NameResolver(
     throw createNotTableError(name);
   }
 
-  /** Returns the schema in which a statement creates the relation {@code name}. */
-  public Schema getCreationSchema(QualifiedName name) {
-    return listSchemas(name).stream()
-        .findFirst()
-        .orElseThrow(
-            () ->
-                name.schema() == null
-                    ? new SqlException(
-                        SqlState.INVALID_SCHEMA_NAME,
-                        "no schema has been selected to create in",
-                        name.position())
-                    : createSchemaError(name.schema(), name.position()));
+  /** Returns the schema of the system table that {@code name} denotes, if it denotes one. */
+  public Optional<String> findSystemSchema(QualifiedName name) {
+    for (String schemaName : name.schema() == null ? listPathNames(true) : List.of(name.schema())) {
+      if (virtualTables.findTable(schemaName, name.name()).isPresent()) {
+        return Optional.of(schemaName);
+      }
+      if (findSchema(schemaName).flatMap(schema -> findInSchema(schema, name.name())).isPresent()) {
+        break;
+      }
+    }
+    return Optional.empty();
   }
 
+  /** Returns whether {@code name} denotes a temporary relation, or a new one in {@code pg_temp}. */
+  public boolean isTemporary(QualifiedName name) {
+    return Schema.TEMPORARY_ALIAS.equals(name.schema())
+        || (access.findTemporarySchema().isPresent()
+            && findRelation(name).filter(access::isSessionObject).isPresent());
+  }
+
+  /**
+   * Returns the schemas of the path that exist and that the role may use. With {@code
+   * includesImplicit}, the temporary schema and {@code pg_catalog} come first unless the path has
+   * them.
+   */
+  public List<String> listPathNames(boolean includesImplicit) {
+    Stream<String> implicitNames =
+        Stream.of(Schema.TEMPORARY_ALIAS, Schema.CATALOG_NAME)
+            .filter(name -> includesImplicit && !searchPath.names().contains(name));
+    return Stream.concat(implicitNames, searchPath.names().stream())
+        .flatMap(name -> resolvePathEntry(name).stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the schema in which a statement creates the relation {@code name}, or nothing for the
+   * session's temporary schema, which may not exist yet.
+   */
+  public Optional<Schema> findCreationSchema(QualifiedName name) {
+    String schemaName =
+        name.schema() != null
+            ? name.schema()
+            : searchPath.names().stream()
+                .flatMap(
+                    entry ->
+                        entry.equals(Schema.TEMPORARY_ALIAS)
+                            ? Stream.of(entry)
+                            : resolvePathEntry(entry).stream())
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        new SqlException(
+                            SqlState.INVALID_SCHEMA_NAME,
+                            "no schema has been selected to create in",
+                            name.position()));
+    return schemaName.equals(Schema.TEMPORARY_ALIAS)
+            || findSchema(schemaName).filter(access::isSessionObject).isPresent()
+        ? Optional.empty()
+        : Optional.of(getSchema(schemaName, name.position()));
+  }
+
+  /** Returns a permanent schema. No statement alters, drops or grants a temporary one. */
   public Schema getSchema(String name) {
-    return getDatabase().findSchema(name).orElseThrow(() -> createSchemaError(name, 0));
+    return getSchema(name, 0);
+  }
+
+  /** Throws if {@code name} has a schema that does not exist. Queries report only the relation. */
+  public void checkSchemaExists(QualifiedName name) {
+    if (name.schema() != null
+        && !Schema.SYSTEM_NAMES.contains(name.schema())
+        && findSchema(name.schema()).isEmpty()) {
+      throw createSchemaError(name.schema(), name.position());
+    }
   }
 
   public User getRole(String name) {
@@ -88,6 +150,7 @@ public record NameResolver(
 
   /** As in PostgreSQL's GRANT and ALTER, {@code kind} TABLE accepts a view too. */
   public CatalogObject getObject(ObjectKind kind, QualifiedName name) {
+    checkSchemaExists(name);
     return switch (kind) {
       case TABLE -> getRelation(name);
       case VIEW -> requireKind(getRelation(name), kind);
@@ -110,37 +173,64 @@ public record NameResolver(
     return object;
   }
 
-  Optional<VirtualTables.VirtualTable> findVirtualTable(QualifiedName name) {
-    return virtualTables.findTable(
-        Objects.requireNonNullElse(name.schema(), CATALOG_SCHEMA), name.name());
+  /** Returns the relation that a name in the text of {@code view} denoted when it was defined. */
+  Optional<StoredRelation> findDependency(View view, @Nullable String schema, String name) {
+    snapshot.checkNotBehind();
+    return view.findDependencyId(schema, name).flatMap(snapshot.getState()::findRelation);
   }
 
-  /** Returns the relation that {@code name} denoted when {@code view} was defined. */
-  Optional<StoredRelation> findDependency(View view, String name) {
-    snapshot.checkNotBehind();
-    return view.findDependencyId(name).flatMap(snapshot.getState()::findRelation);
+  NameResolver withSearchPath(SearchPath newPath) {
+    return new NameResolver(snapshot, access, virtualTables, newPath);
   }
 
   /**
-   * Without USAGE, a schema that {@code name} gives is an error, and one of the path is skipped.
+   * Returns the stored schemas that {@code name} tries. Without USAGE, a schema that it gives is an
+   * error, and one of the path is skipped.
    */
-  private List<Schema> listSchemas(QualifiedName name) {
+  public List<Schema> listSchemas(QualifiedName name) {
     if (name.schema() == null) {
-      return SEARCH_PATH.stream()
-          .flatMap(schemaName -> getDatabase().findSchema(schemaName).stream())
-          .filter(schema -> access.hasPrivilege(schema, Privilege.USAGE))
-          .toList();
+      return listPathNames(true).stream().flatMap(entry -> findSchema(entry).stream()).toList();
     }
-    List<Schema> schemas = getDatabase().findSchema(name.schema()).stream().toList();
-    schemas.forEach(schema -> access.checkPrivilege(schema, Privilege.USAGE));
+    List<Schema> schemas = findSchema(name.schema()).stream().toList();
+    for (Schema schema : schemas) {
+      if (access.isOtherSessionObject(schema) && access.isSuperuser()) {
+        throw SqlException.unsupported(
+            "access to a temporary relation of another session", name.position());
+      }
+      access.checkPrivilege(schema, Privilege.USAGE);
+    }
     return schemas;
   }
 
-  private Optional<StoredRelation> findInSchema(Schema schema, String name) {
+  public Optional<StoredRelation> findInSchema(Schema schema, String name) {
     CatalogState state = snapshot.getState();
     return state.findRelation(
         schema.id(),
         Identifiers.resolveName(name, whole -> state.findRelation(schema.id(), whole).isPresent()));
+  }
+
+  private Schema getSchema(String name, int position) {
+    Schema schema =
+        getDatabase().findSchema(name).orElseThrow(() -> createSchemaError(name, position));
+    if (schema.isTemporary()) {
+      throw SqlException.unsupported("a change of temporary schema \"" + name + "\"", position);
+    }
+    return schema;
+  }
+
+  private Optional<Schema> findSchema(String name) {
+    return name.equals(Schema.TEMPORARY_ALIAS)
+        ? access.findTemporarySchema()
+        : getDatabase().findSchema(name);
+  }
+
+  private Optional<String> resolvePathEntry(String entry) {
+    if (Schema.SYSTEM_NAMES.contains(entry)) {
+      return Optional.of(entry);
+    }
+    return findSchema(entry.equals(SearchPath.USER_ALIAS) ? access.getRole().name() : entry)
+        .filter(schema -> access.hasPrivilege(schema, Privilege.USAGE))
+        .map(Schema::name);
   }
 
   private Database getDatabase() {
@@ -159,7 +249,11 @@ public record NameResolver(
   private static SqlException createSchemaError(String name, int position) {
     return new SqlException(
         SqlState.INVALID_SCHEMA_NAME,
-        "schema \"" + name + "\" does not exist or holds only system tables",
+        "schema \""
+            + name
+            + (Schema.SYSTEM_NAMES.contains(name)
+                ? "\" holds only system tables"
+                : "\" does not exist"),
         position);
   }
 }

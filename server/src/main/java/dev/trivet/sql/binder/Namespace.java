@@ -5,8 +5,10 @@ import dev.trivet.plan.Column;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.planner.Plans;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +24,15 @@ record Namespace(List<NamedTable> tables, List<NamedColumn> columns) {
   /** A column under the name that the FROM clause gives it. */
   record NamedColumn(String name, Column column) {}
 
-  /** {@code schema} is null for an alias, a subquery or a CTE. */
-  record NamedTable(@Nullable String schema, String name, List<NamedColumn> columns) {}
+  /**
+   * {@code schema} is null for an alias, a subquery or a CTE. {@code columnPositions} collects the
+   * positions of the references that the table qualifies.
+   */
+  record NamedTable(
+      @Nullable String schema,
+      String name,
+      List<NamedColumn> columns,
+      Set<Integer> columnPositions) {}
 
   static Namespace of(List<String> names, List<Column> columns) {
     return new Namespace(
@@ -35,7 +44,11 @@ record Namespace(List<NamedTable> tables, List<NamedColumn> columns) {
 
   /** Returns the columns as one table, which hides the tables that they came from. */
   Namespace nameTable(@Nullable String schema, String name) {
-    return new Namespace(List.of(new NamedTable(schema, name, columns)), columns);
+    return nameTable(schema, name, new HashSet<>());
+  }
+
+  Namespace nameTable(@Nullable String schema, String name, Set<Integer> columnPositions) {
+    return new Namespace(List.of(new NamedTable(schema, name, columns, columnPositions)), columns);
   }
 
   /** Returns the tables of both namespaces, with {@code newColumns}. */
@@ -61,10 +74,20 @@ record Namespace(List<NamedTable> tables, List<NamedColumn> columns) {
         Identifiers.resolveName(
             qualifiers.getLast(),
             whole -> tables.stream().anyMatch(table -> table.name().equals(whole)));
-    return tables.stream()
-        .filter(table -> table.name().equals(name))
-        .filter(table -> count == 1 || qualifiers.get(count - 2).equals(table.schema()))
-        .findFirst();
+    List<NamedTable> matches =
+        tables.stream()
+            .filter(table -> table.name().equals(name))
+            .filter(
+                table ->
+                    count == 1
+                        || Identifiers.truncateName(qualifiers.get(count - 2))
+                            .equals(table.schema()))
+            .toList();
+    if (matches.size() > 1) {
+      throw new SqlException(
+          SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous", 0);
+    }
+    return matches.stream().findFirst();
   }
 
   static String resolveName(List<NamedColumn> candidates, String identifier) {

@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
@@ -11,6 +12,7 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.Identifiers;
+import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
@@ -19,10 +21,9 @@ import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -54,33 +55,47 @@ final class RelationBinder {
         // PostgreSQL materializes a CTE with a second use.
         List.of(commonTable, use).forEach(context.getTyping().getBarriers()::addColumns);
       }
-      return createSource(use, null, name.name());
+      Source source = Source.of(use);
+      return source.withNamespace(source.namespace().nameTable(null, name.name()));
     }
-    Optional<VirtualTable> virtual = context.getResolver().findVirtualTable(name);
-    if (virtual.isPresent()) {
-      String schema = Objects.requireNonNullElse(name.schema(), NameResolver.CATALOG_SCHEMA);
-      if (schema.equals(NameResolver.CATALOG_SCHEMA)) {
-        context.markCatalogRead();
-      }
-      return createSource(
-          bindVirtualTable(virtual.get(), name.name().equals("pg_settings")), schema, name.name());
+    View reader = context.findCurrentView().orElse(null);
+    // A view records what its names denote, so the path of its reader must not matter.
+    NameResolver resolver =
+        reader == null
+            ? context.getResolver()
+            : context.getResolver().withSearchPath(SearchPath.PUBLIC);
+    String schema = resolver.findSystemSchema(name).orElse(null);
+    if (schema == null) {
+      return bindStoredRelation(identifier, resolver, reader);
     }
-    return bindStoredRelation(identifier);
+    if (schema.equals(Schema.CATALOG_NAME)) {
+      context.markCatalogRead();
+    }
+    VirtualTable table = resolver.virtualTables().findTable(schema, name.name()).orElseThrow();
+    return createSource(
+        bindVirtualTable(table, name.name().equals("pg_settings")),
+        new NameBinding(name, schema, null, reader, new HashSet<>()));
   }
 
-  private Source bindStoredRelation(QualifiedName name) {
-    View reader = context.findCurrentView().orElse(null);
-    NameResolver resolver = context.getResolver();
+  private Source bindStoredRelation(
+      QualifiedName name, NameResolver resolver, @Nullable View reader) {
     StoredRelation stored;
     String writtenName;
+    String schemaName;
     if (reader == null) {
       stored = resolver.getRelation(name);
       writtenName = stored.name();
+      schemaName = context.getSnapshot().getState().getSchema(stored).getLocalName();
       context.getRelationIds().add(stored.id());
     } else {
-      writtenName = Identifiers.resolveName(name.name(), reader.dependencies()::contains);
+      writtenName =
+          Identifiers.resolveName(
+              name.name(), whole -> reader.findDependencyId(name.schema(), whole).isPresent());
       stored =
-          resolver.findDependency(reader, writtenName).orElseGet(() -> resolver.getRelation(name));
+          resolver
+              .findDependency(reader, name.schema(), writtenName)
+              .orElseGet(() -> resolver.getRelation(name));
+      schemaName = reader.getOriginalSchemaName(stored.id());
     }
     context
         .getRelationUses()
@@ -91,7 +106,13 @@ final class RelationBinder {
           case View view -> bindView(view);
         };
     return createSource(
-        relation, context.getSnapshot().getState().getSchema(stored).name(), writtenName);
+        relation,
+        new NameBinding(
+            new QualifiedName(name.schema(), writtenName, name.position()),
+            schemaName,
+            stored,
+            reader,
+            new HashSet<>()));
   }
 
   private Relation bindTable(Table table) {
@@ -190,8 +211,12 @@ final class RelationBinder {
     return bound;
   }
 
-  private static Source createSource(Relation relation, @Nullable String schema, String name) {
+  private Source createSource(Relation relation, NameBinding binding) {
+    context.getNameBindings().add(binding);
     Source source = Source.of(relation);
-    return source.withNamespace(source.namespace().nameTable(schema, name));
+    return source.withNamespace(
+        source
+            .namespace()
+            .nameTable(binding.schemaName(), binding.name().name(), binding.columnPositions()));
   }
 }

@@ -49,7 +49,9 @@ record RowChangeBinder(BindContext context, Table table) {
     Namespace names =
         Namespace.of(visible.names(), visible.columns())
             .nameTable(
-                alias == null ? context.getSnapshot().getState().getSchema(table).name() : null,
+                alias == null
+                    ? context.getSnapshot().getState().getSchema(table).getLocalName()
+                    : null,
                 alias == null ? table.name() : alias);
     PlanBuilder builder = new PlanBuilder(context.getPlans(), target.plan());
     boolean hasJoin = !change.from().isEmpty();

@@ -74,14 +74,16 @@ record Scope(
 
   /** Returns the columns of the table that {@code qualifiers} names. */
   List<NamedColumn> resolveTable(List<String> qualifiers, int position) {
-    return findTable(qualifiers)
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_TABLE,
-                    "missing FROM-clause entry for table \"" + qualifiers.getLast() + "\"",
-                    position))
-        .columns();
+    Namespace.NamedTable table =
+        findTable(qualifiers)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.UNDEFINED_TABLE,
+                        "missing FROM-clause entry for table \"" + qualifiers.getLast() + "\"",
+                        position));
+    table.columnPositions().add(position);
+    return table.columns();
   }
 
   /** Returns the innermost scope that defines one of {@code columns}, or else this one. */

@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.AccessControl;
+import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Statement;
 import java.time.Instant;
@@ -16,6 +17,10 @@ public interface SessionContext {
   AccessControl getAccess();
 
   String getDatabaseName();
+
+  default SearchPath getSearchPath() {
+    return SearchPath.PUBLIC;
+  }
 
   /** Returns the value of {@code version()}. */
   String getVersion();

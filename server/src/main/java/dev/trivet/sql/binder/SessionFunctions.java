@@ -1,6 +1,5 @@
 package dev.trivet.sql.binder;
 
-import dev.trivet.catalog.Schema;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Expression;
@@ -41,7 +40,7 @@ final class SessionFunctions {
               typing.resolveCall(
                   "age", typing.castExplicitly(getCurrentDate(), getAgeType(first)), first);
           case "current_schemas/1" ->
-              createText(first.equals(Constant.TRUE) ? "{pg_catalog,public}" : "{public}");
+              formatPath(expressions.evaluate(typing.castToBoolean(first, name), position));
           case "pg_typeof/1" -> createText(getTypeName(first.type()));
           // With a column as its argument, it is a catalog function that reads pg_settings.
           case "current_setting/1" ->
@@ -69,11 +68,25 @@ final class SessionFunctions {
               createText(session.getAccess().getRole().name());
           case "session_user" -> createText(session.getUserName());
           case "current_catalog", "current_database" -> createText(session.getDatabaseName());
-          case "current_schema" -> createText(Schema.PUBLIC_NAME);
+          case "current_schema" ->
+              listPathNames(false).stream()
+                  .findFirst()
+                  .map(SessionFunctions::createText)
+                  .orElse(Constant.ofNull(DataType.TEXT));
           case "version" -> createText(session.getVersion());
           case "pg_backend_pid" -> Constant.ofLong(DataType.INTEGER, session.getProcessId());
           default -> null;
         });
+  }
+
+  private Constant formatPath(Constant includesImplicit) {
+    return createText(
+        "{" + String.join(",", listPathNames(includesImplicit.equals(Constant.TRUE))) + "}");
+  }
+
+  private List<String> listPathNames(boolean includesImplicit) {
+    session.markUnversionedRead();
+    return context.getResolver().listPathNames(includesImplicit);
   }
 
   private Expression getCurrentDate() {

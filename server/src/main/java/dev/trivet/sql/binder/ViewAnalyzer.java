@@ -1,64 +1,68 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.RelationKeys;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
+import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.parser.TableReferences;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds how changes of the relations that {@code view} reads affect its text. */
 public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, View view) {
-  /** Returns the view's text with the current names of the relations that it reads. */
+  /** Returns the view's text with names that denote its relations now, under the session's path. */
   public String formatDefinition() {
-    List<String> formerNames = view.dependencies().stream().filter(this::isFormerName).toList();
-    if (formerNames.isEmpty()) {
+    BindContext context = createContext();
+    if (view.dependencies().stream().allMatch(key -> isCurrent(key, context.getResolver()))) {
       return view.sql();
     }
-    View source = view;
-    for (String name : formerNames) {
-      source = unqualifyColumns(source, name);
-    }
-    BindContext context = createContext();
-    Relation _ = new RelationBinder(context).bindView(source);
-    Set<Long> renamedIds =
-        formerNames.stream()
-            .flatMap(name -> view.findDependencyId(name).stream())
-            .collect(Collectors.toSet());
-    Map<Integer, String> newNames = new HashMap<>();
-    for (RelationUse use : context.getRelationUses()) {
-      if (source.equals(use.reader()) && renamedIds.contains(use.relation().id())) {
-        newNames.put(use.position(), use.relation().name());
+    Relation _ = new RelationBinder(context).bindView(view);
+    Map<Integer, TableReferences.Replacement> replacements = new HashMap<>();
+    for (NameBinding binding : context.getNameBindings()) {
+      StoredRelation relation = binding.relation();
+      if (relation != null && view.equals(binding.reader())) {
+        String schemaName = snapshot.getState().getSchema(relation).getLocalName();
+        QualifiedName name = binding.name();
+        if (!schemaName.equals(binding.schemaName())
+            || !isCurrent(
+                RelationKeys.createKey(name.schema(), name.name()), context.getResolver())) {
+          replacements.put(
+              name.position(),
+              new TableReferences.Replacement(
+                  schemaName, relation.name(), binding.columnPositions()));
+        }
       }
     }
-    return TableReferences.renameTables(source.sql(), newNames);
+    return TableReferences.replaceNames(view.sql(), replacements);
   }
 
-  private boolean isFormerName(String writtenName) {
-    return view.findDependencyId(writtenName)
-        .flatMap(snapshot.getState()::findRelation)
-        .filter(relation -> !relation.name().equals(writtenName))
-        .isPresent();
-  }
-
-  /**
-   * The old name becomes an alias, which a column name with a schema does not match. The schema
-   * stays if the name would refer to another alias without it.
-   */
-  private View unqualifyColumns(View source, String formerName) {
-    View unqualified =
-        source.withText(TableReferences.removeColumnSchemas(source.sql(), formerName));
-    return !unqualified.equals(source) && hasSamePlan(createContext(), unqualified)
-        ? unqualified
-        : source;
+  /** Returns whether the written name {@code key} would denote the same relation in a new query. */
+  private boolean isCurrent(String key, NameResolver resolver) {
+    QualifiedName name =
+        new QualifiedName(
+            RelationKeys.findQualifier(key).orElse(null), RelationKeys.getName(key), 0);
+    StoredRelation relation =
+        resolver.findDependency(view, name.schema(), name.name()).orElse(null);
+    return relation == null
+        || (relation.name().equals(name.name())
+            && snapshot
+                .getState()
+                .getSchema(relation)
+                .getLocalName()
+                .equals(view.getOriginalSchemaName(relation.id()))
+            && (name.schema() != null
+                || resolver
+                    .findRelation(name)
+                    .filter(found -> found.id() == relation.id())
+                    .isPresent()));
   }
 
   /**
@@ -74,13 +78,10 @@ public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, Vie
                     && columnIndex < rows.columns().size()
                 ? editColumn(rows, columnIndex, newName)
                 : rows);
-    return hasSamePlan(context, view);
-  }
 
-  private boolean hasSamePlan(BindContext context, View changed) {
     Relation before = new RelationBinder(createContext()).bindView(view);
     try {
-      return before.equals(new RelationBinder(context).bindView(changed));
+      return before.equals(new RelationBinder(context).bindView(view));
     } catch (TrivetException error) {
       if (!error.getSqlState().isCausedByStatementText()) {
         throw error;

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 
 /** The system tables, whose rows the coordinator computes, and the functions that read them. */
 public interface VirtualTables {
-  /** Returns a table outside schema {@code public}. Unqualified names try {@code pg_catalog}. */
+  /** Returns the system table of this schema and name. */
   Optional<VirtualTable> findTable(String schema, String name);
 
   /**

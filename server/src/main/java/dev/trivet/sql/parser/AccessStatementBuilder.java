@@ -210,7 +210,7 @@ final class AccessStatementBuilder {
         : names.roleName().stream().map(AccessStatementBuilder::buildRoleName).distinct().toList();
   }
 
-  private static RoleName buildRoleName(RoleNameContext name) {
+  static RoleName buildRoleName(RoleNameContext name) {
     if (name.identifier() != null) {
       return new RoleName.Named(Tokens.getName(name.identifier()));
     }

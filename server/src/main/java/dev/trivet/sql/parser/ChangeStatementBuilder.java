@@ -44,6 +44,7 @@ final class ChangeStatementBuilder {
           ObjectKind.TABLE,
           getQualifiedName(alter.qualifiedName()),
           alter.ifExists() != null,
+          null,
           Tokens.getTruncatedName(alter.renaming().newName));
     }
     return new Statement.AlterTable(

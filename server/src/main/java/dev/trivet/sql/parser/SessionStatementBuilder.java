@@ -3,6 +3,7 @@ package dev.trivet.sql.parser;
 import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getOptionalName;
 
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.BeginContext;
@@ -106,6 +107,7 @@ final class SessionStatementBuilder {
     String value =
         set.optionValue().stream()
             .map(StatementBuilder::getOptionValue)
+            .map(item -> name.equals("search_path") ? Identifiers.quoteName(item) : item)
             .collect(Collectors.joining(", "));
     boolean isDefault =
         set.optionValue().isEmpty() || (name.equals("timezone") && value.equals("local"));

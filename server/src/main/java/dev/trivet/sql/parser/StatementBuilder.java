@@ -71,20 +71,27 @@ final class StatementBuilder {
               buildQuery(insert.query()));
       case CreateTableContext create ->
           new Statement.CreateTable(
-              getQualifiedName(create.qualifiedName()),
+              SchemaStatementBuilder.buildNewName(create),
               create.ifNotExists() != null,
               create.tableElement().stream().map(StatementBuilder::buildElement).toList(),
-              buildPlacement(create.placement()));
+              buildPlacement(create.placement()),
+              SchemaStatementBuilder.buildCommitAction(create.onCommit()));
       case CreateTableAsContext create -> buildCreateTableAs(create);
       case CreateViewContext create ->
           new Statement.CreateView(
-              getQualifiedName(create.qualifiedName()),
+              SchemaStatementBuilder.buildNewName(create),
               create.replace != null,
               getNames(create.nameList()),
               buildQuery(create.query()),
-              Tokens.getSourceText(create.query()));
+              Tokens.getSourceText(create.query()),
+              create.query().getStart().getStartIndex());
       case CreateIndexContext create ->
           new Statement.Analyze("CREATE INDEX", List.of(getQualifiedName(create.qualifiedName())));
+      case PostgresParser.CreateSchemaContext create ->
+          SchemaStatementBuilder.buildCreation(create);
+      case PostgresParser.RenameSchemaContext rename -> SchemaStatementBuilder.buildRename(rename);
+      case PostgresParser.DropSchemaContext drop -> SchemaStatementBuilder.buildDrop(drop);
+      case PostgresParser.MoveRelationContext move -> SchemaStatementBuilder.buildMove(move);
       case DropRelationContext drop -> buildDrop(drop);
       case TruncateContext truncate ->
           new Statement.Truncate(getQualifiedNames(truncate.qualifiedNames()));
@@ -109,6 +116,7 @@ final class StatementBuilder {
               ObjectKind.VIEW,
               getQualifiedName(rename.qualifiedName()),
               rename.ifExists() != null,
+              null,
               Tokens.getTruncatedName(rename.identifier()));
       case AccessContext access -> AccessStatementBuilder.build(access.accessStatement());
       default -> SessionStatementBuilder.build(((SessionContext) context).sessionStatement());
@@ -136,12 +144,13 @@ final class StatementBuilder {
       throw Tokens.createSyntaxError(create.after.getStart());
     }
     return new Statement.CreateTableAs(
-        getQualifiedName(create.qualifiedName()),
+        SchemaStatementBuilder.buildNewName(create),
         create.ifNotExists() != null,
         getNames(create.nameList()),
         query,
         create.noData == null,
-        buildPlacement(create.before.getChildCount() > 0 ? create.before : create.after));
+        buildPlacement(create.before.getChildCount() > 0 ? create.before : create.after),
+        SchemaStatementBuilder.buildCommitAction(create.onCommit()));
   }
 
   private static Statement.TableElement buildElement(TableElementContext element) {

@@ -1,58 +1,124 @@
 package dev.trivet.sql.parser;
 
+import dev.trivet.sql.Identifiers;
+import dev.trivet.sql.parser.PostgresParser.ColumnNameContext;
 import dev.trivet.sql.parser.PostgresParser.QualifiedNameContext;
 import dev.trivet.sql.parser.PostgresParser.TablePrimaryContext;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
-/** Rewrites the text of a view for a renamed table. */
+/** Rewrites the names of relations in the text of a view. */
 public final class TableReferences {
-  private TableReferences() {}
+  /**
+   * The name that replaces one reference to a relation.
+   *
+   * @param columnPositions those of the column names and stars that the reference qualifies
+   */
+  public record Replacement(String schema, String name, Set<Integer> columnPositions) {}
 
-  /** Removes what precedes {@code tableName} in the names of its columns, and in its stars. */
-  public static String removeColumnSchemas(String text, String tableName) {
-    StringBuilder result = new StringBuilder(text);
-    for (ParseTree node : Trees.getDescendants(SqlParser.parseTree(text)).reversed()) {
-      if (!(node instanceof PostgresParser.ColumnNameContext column)) {
-        continue;
-      }
-      int tableIndex = column.label().size() - (column.star == null ? 2 : 1);
-      if (tableIndex >= 0 && Tokens.getName(column.label(tableIndex)).equals(tableName)) {
-        result.delete(
-            text.offsetByCodePoints(0, column.getStart().getStartIndex()),
-            text.offsetByCodePoints(0, column.label(tableIndex).getStart().getStartIndex()));
+  /** Replaces the code points before {@code endIndex}. */
+  private record Edit(int endIndex, String text) {}
+
+  private final String text;
+  private final List<ParseTree> nodes;
+  private final NavigableMap<Integer, Edit> editsByStartIndex = new TreeMap<>();
+  private int aliasCount;
+
+  private TableReferences(String text) {
+    this.text = text;
+    nodes = Trees.getDescendants(SqlParser.parseTree(text));
+  }
+
+  /** Replaces the relation names at the positions that are the keys of {@code replacements}. */
+  public static String replaceNames(String text, Map<Integer, Replacement> replacements) {
+    if (replacements.isEmpty()) {
+      return text;
+    }
+    TableReferences references = new TableReferences(text);
+    for (QualifiedNameContext name : references.listNodes(QualifiedNameContext.class)) {
+      Replacement replacement = replacements.get(Tokens.getPosition(name));
+      if (replacement != null) {
+        references.replaceName(name, replacement);
       }
     }
+    return references.applyEdits();
+  }
+
+  private void replaceName(QualifiedNameContext name, Replacement replacement) {
+    String newText = Identifiers.quoteName(replacement.schema, replacement.name);
+    if (name.getParent() instanceof TablePrimaryContext table && table.identifier() == null) {
+      String alias = chooseAlias(Tokens.getNameParts(name).getLast());
+      replaceQualifiers(replacement.columnPositions, alias);
+      if (!alias.equals(replacement.name)) {
+        newText += " AS " + Identifiers.quoteName(alias);
+      }
+    }
+    editsByStartIndex.put(
+        name.getStart().getStartIndex(), new Edit(name.getStop().getStopIndex() + 1, newText));
+  }
+
+  /** Returns {@code oldName}, or an unused name if several FROM items have that one. */
+  private String chooseAlias(String oldName) {
+    if (listNodes(TablePrimaryContext.class).stream()
+            .filter(table -> hasName(table, oldName))
+            .count()
+        == 1) {
+      return oldName;
+    }
+    String alias;
+    do {
+      alias = "relation_" + ++aliasCount;
+    } while (text.toLowerCase(Locale.ROOT).contains(alias));
+    return alias;
+  }
+
+  private static boolean hasName(TablePrimaryContext table, String name) {
+    return table.identifier() != null
+        ? Tokens.getName(table.identifier()).equals(name)
+        : table.qualifiedName() != null
+            && Tokens.getNameParts(table.qualifiedName()).getLast().equals(name);
+  }
+
+  private void replaceQualifiers(Set<Integer> positions, String alias) {
+    for (ColumnNameContext column : listNodes(ColumnNameContext.class)) {
+      if (positions.contains(Tokens.getPosition(column))) {
+        editsByStartIndex.put(
+            column.getStart().getStartIndex(),
+            new Edit(column.getStop().getStartIndex(), Identifiers.quoteName(alias) + "."));
+      }
+    }
+  }
+
+  private String applyEdits() {
+    StringBuilder result = new StringBuilder(text);
+    editsByStartIndex
+        .descendingMap()
+        .forEach(
+            (startIndex, edit) -> {
+              int start = text.offsetByCodePoints(0, startIndex);
+              result.replace(start, text.offsetByCodePoints(0, edit.endIndex), edit.text);
+              separateWords(result, start + edit.text.length());
+              separateWords(result, start);
+            });
     return result.toString();
   }
 
-  /**
-   * Replaces the table names at the positions of {@code newNames}. The old name stays as an alias,
-   * for the columns.
-   */
-  public static String renameTables(String text, Map<Integer, String> newNames) {
-    StringBuilder result = new StringBuilder(text);
-    List<ParseTree> names =
-        List.copyOf(
-            Trees.findAllRuleNodes(SqlParser.parseTree(text), PostgresParser.RULE_qualifiedName));
-    for (ParseTree node : names.reversed()) {
-      QualifiedNameContext name = (QualifiedNameContext) node;
-      String newName = newNames.get(Tokens.getPosition(name));
-      if (newName != null) {
-        boolean needsAlias =
-            name.getParent() instanceof TablePrimaryContext table && table.identifier() == null;
-        int start = text.offsetByCodePoints(0, name.getStart().getStartIndex());
-        result.replace(
-            text.charAt(start - 1) == ' ' ? start - 1 : start,
-            text.offsetByCodePoints(0, name.getStop().getStopIndex() + 1),
-            " public.\"%s\"%s"
-                .formatted(
-                    newName.replace("\"", "\"\""),
-                    needsAlias ? " AS " + name.getStop().getText() : ""));
-      }
+  /** A quoted name needs no space beside a keyword, but its replacement may. */
+  private static void separateWords(StringBuilder sql, int index) {
+    if (index < sql.length()
+        && Character.isJavaIdentifierPart(sql.charAt(index - 1))
+        && Character.isJavaIdentifierPart(sql.charAt(index))) {
+      sql.insert(index, ' ');
     }
-    return result.toString();
+  }
+
+  private <T> List<T> listNodes(Class<T> type) {
+    return nodes.stream().filter(type::isInstance).map(type::cast).toList();
   }
 }

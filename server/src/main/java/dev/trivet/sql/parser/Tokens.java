@@ -90,7 +90,8 @@ final class Tokens {
       throw SqlException.unsupported(
           "cross-database reference " + String.join(".", parts), getPosition(name));
     }
-    String schema = parts.size() == 1 ? null : parts.get(parts.size() - 2);
+    String schema =
+        parts.size() == 1 ? null : Identifiers.truncateName(parts.get(parts.size() - 2));
     return new QualifiedName(schema, parts.getLast(), getPosition(name));
   }
 

@@ -20,7 +20,7 @@ final class UnsupportedSyntax {
   private static final String OBJECT_KINDS =
       "ACCESS METHOD|AGGREGATE|CAST|COLLATION|CONVERSION|DATABASE|DOMAIN"
           + "|EVENT TRIGGER|EXTENSION|FOREIGN \\w+|FUNCTION|GROUP|LANGUAGE|MATERIALIZED VIEW"
-          + "|OPERATOR|POLICY|PROCEDURE|PUBLICATION|RECURSIVE VIEW|ROUTINE|RULE|SCHEMA"
+          + "|OPERATOR|POLICY|PROCEDURE|PUBLICATION|RECURSIVE VIEW|ROUTINE|RULE"
           + "|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TEXT SEARCH|TRIGGER|TYPE"
           + "|(?:UNIQUE )?INDEX|(?:GLOBAL |LOCAL )?(?:TEMP|TEMPORARY|UNLOGGED) \\w+";
 
@@ -44,7 +44,7 @@ final class UnsupportedSyntax {
               + "|CURRENT OF|GRANTED BY"
               + "|ON (?:ALL )?(?:SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE)S?"
               + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|PRIMARY KEY|FOREIGN KEY|REFERENCES"
-              + "|UNIQUE|CHECK|CONSTRAINT|GENERATED|INHERITS|ON COMMIT|TABLESPACE|OVERRIDING"
+              + "|UNIQUE|CHECK|CONSTRAINT|GENERATED|INHERITS|TABLESPACE|OVERRIDING"
               + "|PARTITION (?:OF|BY (?:RANGE|LIST|HASH))|EXCLUDE (?:CURRENT ROW|GROUP|TIES|NO OTHERS)"
               + "|ROWS FROM|(?:FROM|TO) PROGRAM|SCROLL|WITH (?:CASCADED |LOCAL )?CHECK OPTION"
               + "|IS (?:NOT )?(?:NORMALIZED|DOCUMENT)|BIT VARYING|VALID UNTIL|CONNECTION LIMIT)\\b.*",
@@ -61,7 +61,9 @@ final class UnsupportedSyntax {
     while (start > 0 && !tokens.get(start - 1).getText().equals(";")) {
       start--;
     }
-    String opening = getText(tokens, start);
+    String opening =
+        getText(tokens, start)
+            .replaceFirst(" (?:GLOBAL |LOCAL )?TEMP(?:ORARY)?(?= TABLE| VIEW)", "");
     Optional<String> feature = match(STATEMENT, opening);
     for (int first = index; first >= Math.max(start, index - 3); first--) {
       String text = getText(tokens, first);
@@ -115,6 +117,8 @@ final class UnsupportedSyntax {
               altersTable
                   ? "ALTER TABLE ... " + offending.getText().toUpperCase(Locale.ROOT)
                   : null;
+          case "create", "grant" ->
+              opening.startsWith("CREATE SCHEMA") ? "a statement inside CREATE SCHEMA" : null;
           case "with" -> definesTable ? "a storage parameter list" : null;
           case "into" -> hasWith || opening.startsWith("SELECT") ? "SELECT INTO" : null;
           case "insert" -> hasWith ? "WITH in a data-modifying statement" : null;

@@ -8,6 +8,7 @@ import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
+import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.TestCatalogs;
 import dev.trivet.sql.TestSession;
 import dev.trivet.sql.ast.QualifiedName;
@@ -77,7 +78,8 @@ final class StoredLongNamesTest {
           new NameResolver(
                   snapshot,
                   TestSession.INSTANCE.getAccess(),
-                  TestSession.INSTANCE.getVirtualTables())
+                  TestSession.INSTANCE.getVirtualTables(),
+                  SearchPath.PUBLIC)
               .getRelation(new QualifiedName(null, relation, 0));
       assertThat(query.relationIds()).containsExactly(resolved.id());
       assertThat(query.names()).containsExactly(SECOND, FIRST, SECOND);
