@@ -2,11 +2,15 @@ package dev.trivet.io;
 
 import dev.trivet.io.Priority.ServiceClass;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +79,36 @@ public final class RequestQueue<T> {
     virtualTime = getStartTime(next);
     startTimes.values().removeIf(startTime -> startTime <= virtualTime);
     return removeFirst(next, queue);
+  }
+
+  /**
+   * Puts back {@code polled}, sorts the requests of {@code account} stably by {@code order}, and
+   * removes the first.
+   */
+  public T exchangeForLowest(IoAccount account, T polled, ToIntFunction<T> order) {
+    ArrayDeque<T> queue = queues.get(account);
+    if (queue == null) {
+      return polled;
+    }
+    queue.addFirst(polled);
+    if (!isSorted(queue, order)) {
+      List<T> sorted = new ArrayList<>(queue);
+      sorted.sort(Comparator.comparingInt(order));
+      queue.clear();
+      queue.addAll(sorted);
+    }
+    return queue.remove();
+  }
+
+  private boolean isSorted(ArrayDeque<T> queue, ToIntFunction<T> order) {
+    int previous = Integer.MIN_VALUE;
+    for (T request : queue) {
+      if (order.applyAsInt(request) < previous) {
+        return false;
+      }
+      previous = order.applyAsInt(request);
+    }
+    return true;
   }
 
   /** Charges the flow of {@code account} for the request that {@link #pollNext} returned last. */

@@ -1,6 +1,7 @@
 package dev.trivet.storage;
 
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
@@ -28,10 +29,10 @@ import dev.trivet.storage.repair.Scrubber;
 import dev.trivet.storage.repair.SectionCopier;
 import dev.trivet.storage.repair.SectionVerifier;
 import dev.trivet.storage.scan.BufferCache;
-import dev.trivet.storage.scan.MorselQueue;
+import dev.trivet.storage.scan.ColumnClustering;
+import dev.trivet.storage.scan.ParallelScan;
 import dev.trivet.storage.scan.ScanBuffers;
 import dev.trivet.storage.scan.ScanCounters;
-import dev.trivet.storage.scan.ScanFilter;
 import dev.trivet.storage.scan.ScanRequest;
 import dev.trivet.storage.scan.ScanResources;
 import dev.trivet.storage.scan.SharedDeletions;
@@ -54,6 +55,7 @@ import dev.trivet.storage.table.StorageMessages.RecordMissingLoads;
 import dev.trivet.storage.table.StorageMessages.RecordRemoval;
 import dev.trivet.storage.table.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.table.StorageMessages.SealLoad;
+import dev.trivet.storage.table.TableVersion;
 import dev.trivet.storage.write.AppendPermits;
 import dev.trivet.storage.write.AppendRows;
 import dev.trivet.storage.write.EncoderSlots;
@@ -66,8 +68,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** A worker's table data: it serves scans and the requests of {@code StorageMessages}. */
 public final class Storage implements AutoCloseable {
@@ -186,34 +186,36 @@ public final class Storage implements AutoCloseable {
     return sealer.getLongestClientSealNanos();
   }
 
-  /** Like the other {@code openScan}, for one lane. It emits each section in stored order. */
+  /** Like {@link #startScan}, for one lane. It emits each section in stored order. */
   public BatchReader openScan(ScanRequest request) {
     return TableScan.open(request, scanResources.withNewDeletions());
   }
 
   /**
-   * Starts reading at once, without blocking, and returns a reader for each lane. Together they
-   * emit each row once. A section that this worker lacks or finds corrupt is read from another
-   * replica; if none has it, a reader throws. The caller closes every reader, while no thread reads
-   * it.
+   * Starts reading at once, without blocking. A section that this worker lacks or finds corrupt is
+   * read from another replica; if none has it, a reader throws.
    *
-   * @param laneFilters returns a new list that equals {@code request.filters()}, for one reader
    * @param counters receives the scan's progress
    * @param diskLag once it is complete, the scan reads from other replicas
    */
-  public List<BatchReader> openScan(
-      ScanRequest request,
-      int laneCount,
-      Supplier<List<ScanFilter>> laneFilters,
-      ScanCounters counters,
-      CompletableFuture<Void> diskLag) {
-    List<List<ScanFilter>> filterLists =
-        Stream.generate(laneCount == 1 ? request::filters : laneFilters).limit(laneCount).toList();
-    MorselQueue morsels =
-        new MorselQueue(request, laneCount, scanResources.withNewDeletions(), counters, diskLag);
-    return filterLists.stream()
-        .<BatchReader>map(filters -> new TableScan(request, filters, morsels, counters))
-        .toList();
+  public ParallelScan startScan(
+      ScanRequest request, int laneCount, ScanCounters counters, CompletableFuture<Void> diskLag) {
+    return new ParallelScan(
+        request, laneCount, scanResources.withNewDeletions(), counters, diskLag);
+  }
+
+  /** See {@link ColumnClustering#isClustered}. */
+  public boolean isClustered(TableVersion table, int[] buckets, int column, Domain domain) {
+    return ColumnClustering.isClustered(scanResources.store(), table, buckets, column, domain);
+  }
+
+  public boolean hasRecentCacheMisses() {
+    return scanResources.cache().hasRecentMisses();
+  }
+
+  /** See {@link ScanBuffers#getPrefetchSignal}. */
+  public CompletableFuture<Void> getPrefetchSignal() {
+    return scanResources.buffers().getPrefetchSignal();
   }
 
   /** Keeps new data files and staged rows off the disks that {@code check} refuses. */

@@ -17,6 +17,7 @@ import dev.trivet.execution.pipeline.Checkpoints;
 import dev.trivet.execution.pipeline.FragmentAnalysis;
 import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
+import dev.trivet.execution.pipeline.FragmentTables;
 import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
@@ -30,17 +31,11 @@ import dev.trivet.node.StoredOutputs;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.PlanNode.ReadOutput;
-import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.ScanColumn;
-import dev.trivet.storage.scan.ScanFilter;
-import dev.trivet.storage.scan.ScanRequest;
-import dev.trivet.storage.table.TableVersion;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -129,27 +124,9 @@ final class FragmentAttempt implements FragmentInputs {
   }
 
   @Override
-  public List<BatchReader> openScan(Scan scan, int[] buckets, Supplier<List<ScanFilter>> filters) {
-    TableVersion table =
-        request.tables().stream()
-            .filter(t -> t.tableId() == scan.tableId())
-            .findAny()
-            .orElseThrow();
-    return worker.storage.openScan(
-        new ScanRequest(
-            table,
-            buckets,
-            scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray(),
-            filters.get(),
-            Column.findIndexes(
-                scan.outputs(), scan.columns().stream().map(ScanColumn::column).toList()),
-            batchRowCount,
-            request.options().usesBufferCache(),
-            account),
-        laneCount,
-        filters,
-        analysis.getProfiler().getScanCounters(scan),
-        monitoring.diskLag);
+  public FragmentTables getTables() {
+    return new AttemptTables(
+        this, worker.storage, analysis.getProfiler(), batchRowCount, monitoring.diskLag);
   }
 
   @Override

@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -222,7 +223,9 @@ class LargeSectionFailureTest {
   private List<BatchReader> openScan(String nodeId, CompletableFuture<Void> diskLag) {
     ScanRequest request = StorageCluster.createFullScan(createVersion(LAYOUT, load));
     Storage storage = cluster.getNode(nodeId).storage();
-    return storage.openScan(request, LANE_COUNT, List::of, new ScanCounters(), diskLag);
+    return storage
+        .startScan(request, LANE_COUNT, new ScanCounters(), diskLag)
+        .openReaders(Collections.nCopies(LANE_COUNT, List.of()));
   }
 
   private void assertExactScan(String nodeId) {

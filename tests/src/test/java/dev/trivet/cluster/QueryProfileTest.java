@@ -114,6 +114,44 @@ class QueryProfileTest {
   }
 
   @Test
+  void aProbeSideIsReadWhileItsBuildSideComputes() {
+    String sql =
+        "SELECT count(*) FROM facts WHERE group_id < 70 AND other_id::TEXT > (" + CROSS_JOIN + ")";
+    CompletableFuture<Void> end =
+        CompletableFuture.runAsync(
+            () -> client.assertError(sql, "57014"), Thread.ofPlatform()::start);
+    InProcessCluster.waitUntil(
+        "the query has started", () -> getLastQuery().getStatus(1000).text().equals(sql));
+    QueryRecord query = getLastQuery();
+    try {
+      InProcessCluster.waitUntil(
+          "the probe side has read bytes",
+          () -> sumValues(explainQuery(query), "Scan facts where", "read_bytes") > 0);
+      assertThat(sumValues(explainQuery(query), "Scan facts where", "row_count")).isZero();
+    } finally {
+      query.cancel();
+    }
+    end.join();
+  }
+
+  @Test
+  void noScanReadsPagesThatItsRuntimeFilterWillExclude() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE visits AS SELECT i AS id, DATE '2020-01-01' + i / 1000 AS day, i::BIGINT * i % 9973 AS amount
+          FROM generate_series(0, 1999999) i;
+        CREATE TABLE holidays AS SELECT DATE '2020-01-01' + i AS day FROM generate_series(0, 9) i
+        """);
+    String sql = "SELECT sum(amount) FROM visits WHERE day ";
+    assertThat(
+            sumValues(
+                analyzeQuery(sql + "IN (SELECT day FROM holidays)"), "Scan visits", "read_bytes"))
+        .isEqualTo(sumValues(analyzeQuery(sql + "<= '2020-01-10'"), "Scan visits", "read_bytes"))
+        .isLessThan(
+            sumValues(analyzeQuery(sql + "<> '2020-01-10'"), "Scan visits", "read_bytes") / 2);
+  }
+
+  @Test
   void marksTheCostliestOperator() {
     String sql = "SELECT max(md5(repeat(id::TEXT, 300))) FROM facts";
     assertThat(client.selectRows("EXPLAIN ANALYZE " + sql))

@@ -6,9 +6,12 @@ import dev.trivet.io.Futures;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
+import dev.trivet.plan.PlanNode.Scan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Runs the input of a {@link PerBucket} node for each bucket of a task or range, on all lanes. */
@@ -19,7 +22,7 @@ final class BucketLoop implements Pipeline {
   private final Scope outerScope;
   private final RangeSequence ranges;
   private final List<CompletableFuture<BuildSide>> replicatedBuilds = new ArrayList<>();
-  private final AtomicInteger nextIndex = new AtomicInteger();
+  private final Queue<Scope> waitingScopes = new ConcurrentLinkedQueue<>();
   private final AtomicInteger startedCount = new AtomicInteger();
 
   BucketLoop(FragmentExecutor executor, PerBucket node, Scope outerScope) {
@@ -28,6 +31,11 @@ final class BucketLoop implements Pipeline {
     this.outerScope = outerScope;
     ranges = outerScope.getRanges();
     startReplicatedBuilds(input);
+    for (int bucket : outerScope.buckets) {
+      Scope scope = outerScope.enterBucket(bucket);
+      registerScans(input, scope);
+      waitingScopes.add(scope);
+    }
   }
 
   @Override
@@ -36,17 +44,18 @@ final class BucketLoop implements Pipeline {
     List<BatchSink> shared = LaneSinks.wrapEach(delayed, LaneSinks::serializeCalls);
     ranges.awaitScanStart(outerScope.rangeIndex);
     executor.runConcurrently(RangeSequence.CONCURRENT_BUCKET_COUNT, _ -> runBuckets(shared));
+    waitingScopes.forEach(Scope::discardScans);
     ranges.startNextScan(outerScope.rangeIndex);
     replicatedBuilds.forEach(build -> Futures.await(build).release());
     executor.runLanes(lane -> delayed.get(lane).finish());
   }
 
   private void runBuckets(List<BatchSink> sinks) {
-    int index;
+    Scope scope;
     while (sinks.stream().anyMatch(BatchSink::needsInput)
-        && (index = nextIndex.getAndIncrement()) < outerScope.buckets.length) {
-      Scope scope = outerScope.enterBucket(outerScope.buckets[index]);
-      ranges.runBucket(() -> runBucket(scope, sinks));
+        && (scope = waitingScopes.poll()) != null) {
+      Scope bucketScope = scope;
+      ranges.runBucket(() -> runBucket(bucketScope, sinks));
     }
   }
 
@@ -56,6 +65,20 @@ final class BucketLoop implements Pipeline {
     }
     executor.prepare(input, scope).run(sinks);
     scope.releaseFilterMemory();
+  }
+
+  /** Adds the scans of a bucket to the task's {@link ScanScheduler}, builds first. */
+  private void registerScans(PlanNode node, Scope scope) {
+    switch (node) {
+      case Scan scan -> scope.addScan(scan, new ScanPipeline(executor, scan, scope));
+      case Join join -> {
+        if (!join.isReplicated()) {
+          registerScans(join.right(), scope);
+        }
+        registerScans(join.left(), scope);
+      }
+      default -> node.children().forEach(child -> registerScans(child, scope));
+    }
   }
 
   private void startReplicatedBuilds(PlanNode node) {

@@ -7,7 +7,6 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.ThreadScope;
-import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.value.Constants;
 import dev.trivet.io.Futures;
@@ -20,12 +19,10 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.ProbeRanges;
-import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.scan.ScanFilter;
 import java.util.ArrayList;
@@ -36,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Runs a fragment's plan on the tasks of one node, each on all lanes. */
@@ -82,20 +78,36 @@ public final class FragmentExecutor {
    */
   public void run(IntFunction<List<BatchSink>> taskOutputs, Runnable lastStep) {
     Scope nodeScope = new Scope(localTasks[0]);
+    List<Scope> taskScopes =
+        IntStream.of(localTasks)
+            .mapToObj(task -> nodeScope.enterTask(task, layout.findScanBuckets(task)))
+            .toList();
     try {
       threads.run(
           () -> {
-            for (int task : localTasks) {
-              Scope scope = nodeScope.enterTask(task, layout.findScanBuckets(task));
-              fork(
-                  analysis.getProfiler().output.meter,
-                  () -> prepare(analysis.getRoot(), scope).run(taskOutputs.apply(task)));
+            for (Scope scope : taskScopes) {
+              fork(analysis.getProfiler().output.meter, () -> runTask(scope, taskOutputs));
             }
           });
     } finally {
       unstartedReaders.forEach(BatchReader::close);
+      taskScopes.forEach(scope -> scope.scanScheduler.discardScans());
     }
     threads.run(lastStep);
+  }
+
+  private void runTask(Scope scope, IntFunction<List<BatchSink>> taskOutputs) {
+    Pipeline pipeline = prepare(analysis.getRoot(), scope);
+    ScanScheduler scheduler = scope.scanScheduler;
+    if (scheduler.hasSeveralScans() && inputs.getTables().expectsDiskReads()) {
+      FragmentTables tables = inputs.getTables();
+      fork(
+          () ->
+              scheduler.prefetchScans(
+                  tables, new PruningPredictor(analysis, tables, scope.buckets)));
+    }
+    pipeline.run(taskOutputs.apply(scope.task));
+    scheduler.discardScans();
   }
 
   OperatorProfiler getProfiler(PlanNode node) {
@@ -104,6 +116,10 @@ public final class FragmentExecutor {
 
   int getTaskCount() {
     return layout.getTaskCount();
+  }
+
+  int getBucketCount() {
+    return layout.scanTasks().length;
   }
 
   int getLocalTaskCount() {
@@ -194,7 +210,7 @@ public final class FragmentExecutor {
 
   Pipeline createPipeline(PlanNode node, Scope scope) {
     return switch (node) {
-      case Scan scan -> sinks -> runScan(scan, scope, sinks);
+      case Scan scan -> scope.takeScan(scan).orElseGet(() -> new ScanPipeline(this, scan, scope));
       case ReadOutput read -> sinks -> transferRows(inputs.openOutput(read, scope.task), sinks);
       case Values values ->
           sinks ->
@@ -254,50 +270,7 @@ public final class FragmentExecutor {
     };
   }
 
-  private void runScan(Scan scan, Scope scope, List<BatchSink> sinks) {
-    RangeSequence ranges = scope.getRanges();
-    ranges.awaitScanStart(scope.rangeIndex);
-    transferRows(
-        openScan(scan, scope),
-        LaneSinks.wrapEach(
-            ranges.orderStage(scan, scope.rangeIndex, sinks),
-            sink ->
-                new ForwardingSink(sink) {
-                  @Override
-                  public void finish() {
-                    ranges.startNextScan(scope.rangeIndex);
-                    downstream.finish();
-                  }
-                }));
-  }
-
-  private List<BatchReader> openScan(Scan scan, Scope scope) {
-    List<Column> columns = scan.columns().stream().map(ScanColumn::column).toList();
-    List<Supplier<ScanFilter>> keyFilters = new ArrayList<>();
-    int[] buckets = scope.buckets;
-    for (RuntimeFilter.Target target : scan.runtimeFilters()) {
-      Optional<KeyFilter> filter =
-          Futures.await(scope.find(analysis.getFilterLevel(target.id())).getFilter(target.id()));
-      if (filter.isPresent()) {
-        int[] indexes = Column.findIndexes(target.columns(), columns);
-        keyFilters.add(() -> filter.get().bind(Column.getTypes(target.columns()), indexes));
-        if (target.isDistributionKey()) {
-          buckets = filter.get().retainBuckets(buckets, layout.scanTasks().length);
-        }
-      }
-    }
-    return inputs.openScan(
-        scan,
-        buckets,
-        () -> {
-          List<ScanFilter> filters = new ArrayList<>(PredicateFilter.split(scan.filter(), columns));
-          analysis.createThresholdFilter(scan, columns).ifPresent(filters::add);
-          keyFilters.forEach(keyFilter -> filters.add(keyFilter.get()));
-          return filters;
-        });
-  }
-
-  private void transferRows(List<BatchReader> sources, List<BatchSink> sinks) {
+  void transferRows(List<BatchReader> sources, List<BatchSink> sinks) {
     // A failure can keep a lane from starting, and from closing its source.
     unstartedReaders.addAll(sources);
     runLanes(

@@ -4,18 +4,17 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.exchange.FragmentExchanges;
 import dev.trivet.plan.PlanNode.ReadOutput;
-import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.storage.scan.ScanFilter;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
  * A fragment's access to tables, earlier outputs and other tasks. Each list has one element for
  * each lane.
  */
 public interface FragmentInputs {
-  /** Starts reading {@code scan}. Each call of {@code filters} creates all filters for one lane. */
-  List<BatchReader> openScan(Scan scan, int[] buckets, Supplier<List<ScanFilter>> filters);
+  /** Returns the tables of a fragment that runs on workers. */
+  default FragmentTables getTables() {
+    throw new IllegalStateException("a local plan scans no table");
+  }
 
   List<BatchReader> openOutput(ReadOutput node, int task);
 

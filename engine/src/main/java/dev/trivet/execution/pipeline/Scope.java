@@ -3,6 +3,8 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.KeyFilter;
+import dev.trivet.plan.PlanNode.Scan;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -25,6 +27,11 @@ final class Scope {
   final int task;
   final int[] buckets;
   final int rangeIndex;
+
+  /** One for each task. */
+  final ScanScheduler scanScheduler;
+
+  private final IdentityHashMap<Scan, ScanPipeline> preparedScans = new IdentityHashMap<>(4);
 
   private final @Nullable Scope parent;
   private final @Nullable RangeSequence ranges;
@@ -51,6 +58,8 @@ final class Scope {
     this.buckets = buckets;
     this.ranges = ranges;
     this.rangeIndex = rangeIndex;
+    scanScheduler =
+        parent == null || level == Level.TASK ? new ScanScheduler() : parent.scanScheduler;
   }
 
   Scope enterTask(int newTask, int[] taskBuckets) {
@@ -96,6 +105,19 @@ final class Scope {
 
   CompletableFuture<BuildSide> getBuild(int joinId) {
     return builds.computeIfAbsent(joinId, _ -> new CompletableFuture<>());
+  }
+
+  /** Keeps the pipeline of a scan that was scheduled before this scope's plan is prepared. */
+  synchronized void addScan(Scan scan, ScanPipeline pipeline) {
+    preparedScans.put(scan, pipeline);
+  }
+
+  synchronized Optional<ScanPipeline> takeScan(Scan scan) {
+    return Optional.ofNullable(preparedScans.remove(scan));
+  }
+
+  synchronized void discardScans() {
+    preparedScans.values().forEach(ScanPipeline::discard);
   }
 
   void addFilterMemory(MemoryReservation memory) {

@@ -131,12 +131,19 @@ public final class DiskFile implements AutoCloseable {
    */
   public CompletableFuture<Void> readAsync(
       List<FileSpan> spans, byte[] destination, IoAccount account) {
+    return readAsync(spans, destination, account, /* order= */ 0);
+  }
+
+  /** Like the other overload, but waits behind the account's requests of a lower {@code order}. */
+  public CompletableFuture<Void> readAsync(
+      List<FileSpan> spans, byte[] destination, IoAccount account, int order) {
     WorkMeter meter = WorkMeter.getCurrent();
     for (FileSpan span : spans) {
       checkRange(span.position(), span.length());
       meter.addReadBytes(span.length());
     }
     DiskRequest request = createRequest(false, spans, destination, account);
+    request.order = order;
     var _ =
         appends.whenComplete(
             (_, error) -> {

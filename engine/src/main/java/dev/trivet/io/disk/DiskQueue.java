@@ -88,6 +88,10 @@ public final class DiskQueue {
       requests.chargeFlow(turnAccount, turnCostBytes);
     }
     DiskRequest next = requests.pollNext();
+    next =
+        next == null
+            ? null
+            : requests.exchangeForLowest(next.account, next, request -> request.order);
     turnAccount = next == null ? null : next.account;
     turnSeconds = 0;
     turnCostBytes = 0;

@@ -15,6 +15,9 @@ final class DiskRequest {
   /** Canceling it drops the transfers that have not started. */
   final CompletableFuture<Void> completion = new CompletableFuture<>();
 
+  /** Each turn of the account starts with its lowest order. Is set before the request is queued. */
+  int order;
+
   private final byte[] data;
   private final List<FileSpan> spans;
   private int spanIndex;

@@ -68,7 +68,8 @@ public record StripedFile(
     int length = ranges.stream().mapToInt(ByteRange::getLength).sum();
     byte[] data = new byte[length + ByteInput.PADDING_BYTES];
     try (StripedFileReader reader = new StripedFileReader()) {
-      return new PendingRead(reader.readAsync(this, ranges, data, account), data);
+      return new PendingRead(
+          reader.readAsync(this, ranges, data, account, /* readOrder= */ 0), data);
     }
   }
 

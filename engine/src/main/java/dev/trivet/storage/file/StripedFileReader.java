@@ -28,14 +28,19 @@ public final class StripedFileReader implements AutoCloseable {
    * failure; after that or its cancellation, a disk may still write to {@code destination}.
    */
   public CompletableFuture<Void> readAsync(
-      StripedFile file, List<ByteRange> ranges, byte[] destination, IoAccount account) {
+      StripedFile file,
+      List<ByteRange> ranges,
+      byte[] destination,
+      IoAccount account,
+      int readOrder) {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     try {
       for (int part = 0; part < file.partCount(); part++) {
         List<FileSpan> spans = file.findSpans(ranges, part);
         if (!spans.isEmpty()) {
           reads.add(
-              openPart(file, part, account.isUncached()).readAsync(spans, destination, account));
+              openPart(file, part, account.isUncached())
+                  .readAsync(spans, destination, account, readOrder));
         }
       }
     } catch (TrivetException e) {

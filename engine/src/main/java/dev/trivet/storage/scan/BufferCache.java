@@ -39,6 +39,8 @@ public final class BufferCache {
   /** A chunk is not packed for this many hits after a refusal, or an eviction before break-even. */
   private static final int PACKING_BACKOFF_HIT_COUNT = 8;
 
+  private static final double WARM_HIT_RATIO = 0.95;
+
   private static final Comparator<Chunk> EVICTION_ORDER =
       (left, right) ->
           left.useCount == right.useCount
@@ -102,6 +104,10 @@ public final class BufferCache {
     evictChunks(packedChunks, this::dropPackedPages, oldBytes - bytes, Integer.MAX_VALUE);
     evictChunks(residentChunks, this::dropBlocks, oldBytes - bytes, Integer.MAX_VALUE);
     return usedBytes < oldBytes;
+  }
+
+  public boolean hasRecentMisses() {
+    return hitRatio < WARM_HIT_RATIO;
   }
 
   public CacheRatios getRatios() {

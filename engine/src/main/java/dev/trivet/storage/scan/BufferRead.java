@@ -45,7 +45,9 @@ final class BufferRead {
   }
 
   /** Without {@code files}, it avoids the local disks. */
-  void startRead(@Nullable StripedFileReader files) {
+  void startRead(@Nullable StripedFileReader files, int readOrder) {
+    resources.buffers().addQueuedBytes(length);
+    var _ = buffer.whenComplete((_, _) -> resources.buffers().addQueuedBytes(-length));
     Section first = slices.getFirst().section.local();
     if (first == null || files == null) {
       startRemoteRead(null);
@@ -54,7 +56,8 @@ final class BufferRead {
     List<ByteRange> ranges = new ArrayList<>();
     slices.forEach(read -> read.slice.addRanges(requireNonNull(read.section.local()), ranges));
     byte[] destination = resources.buffers().takeBuffer(length);
-    CompletableFuture<Void> read = files.readAsync(first.file(), ranges, destination, account);
+    CompletableFuture<Void> read =
+        files.readAsync(first.file(), ranges, destination, account, readOrder);
     localRead = read;
     var _ =
         read.whenComplete(
@@ -83,6 +86,10 @@ final class BufferRead {
       markCorrupt(read, e);
       return read.slice.verifyBlocks(readFromReplica(List.of(read)), 0);
     }
+  }
+
+  boolean hasArrived() {
+    return buffer.isDone();
   }
 
   /** Ends the use of one slice, and returns whether it was the last. */

@@ -43,7 +43,7 @@ public final class MorselQueue {
     openReaderCount = laneCount;
     budgetBytes = resources.buffers().getBudgetBytes();
     planner = new RowGroupPlanner(request, resources, counters);
-    readAhead = new ReadAhead(resources, request.account());
+    readAhead = new ReadAhead(resources, request.account(), request.readOrder());
     if (diskLag.isDone()) {
       readAhead.moveToReplicas();
     }
@@ -90,10 +90,47 @@ public final class MorselQueue {
   /** Is called once by each lane. The last call cancels the reads and releases all buffers. */
   synchronized void closeReader() {
     if (--openReaderCount == 0) {
-      readAhead.close();
-      rowGroups.clear();
-      scanEnd.complete(null);
+      close();
     }
+  }
+
+  /** See {@link ParallelScan#prefetchRuns}. */
+  synchronized boolean prefetchRuns() {
+    long retainedBytes = 0;
+    for (RowGroupRead rowGroup : rowGroups) {
+      retainedBytes += rowGroup.getRetainedBytes();
+    }
+    readAhead.setRetainedBytes(retainedBytes);
+    try (StripedFileReader files = new StripedFileReader()) {
+      readAhead.prefetchRuns(files);
+    }
+    return readAhead.hasPendingSlices();
+  }
+
+  /** See {@link ParallelScan#isPlanStale}. */
+  synchronized boolean isPlanStale() {
+    double neededBytes = 0;
+    long missingBytes = 0;
+    for (RowGroupRead rowGroup : rowGroups) {
+      double neededFraction = (double) planner.countMatchingPages(rowGroup) / rowGroup.pages.length;
+      for (SliceRead slice : rowGroup.slices) {
+        neededBytes += neededFraction * slice.length;
+        missingBytes += slice.hasArrived() ? 0 : slice.length;
+      }
+    }
+    return neededBytes < missingBytes;
+  }
+
+  /** See {@link ParallelScan#discard}. */
+  synchronized void discard() {
+    close();
+    planner.revertCounters();
+  }
+
+  private void close() {
+    readAhead.close();
+    rowGroups.clear();
+    scanEnd.complete(null);
   }
 
   private synchronized void moveToReplicas() {

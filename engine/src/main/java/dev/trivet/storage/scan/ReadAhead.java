@@ -20,7 +20,11 @@ import java.util.Set;
  * ignore the budget, so scans cannot block each other. Not thread-safe.
  */
 final class ReadAhead {
+  /** A scan of less than this fraction of a run delays no other, so its reads are served first. */
+  private static final double SHORT_SCAN_RUN_FRACTION = 1.0 / 8;
+
   private final ScanResources resources;
+  private final int readOrder;
   private final IoAccount account;
   private final long maxGapBytes;
   private final long efficientRunBytes;
@@ -29,11 +33,17 @@ final class ReadAhead {
   private final Deque<SliceRead> pendingSlices = new ArrayDeque<>();
 
   private final Set<BufferRead> reads = new LinkedHashSet<>();
+  private long plannedBytes;
   private long heldBytes;
+
+  /** The part of {@link #heldBytes} that a prefetched scan retains outside its buffers. */
+  private long retainedBytes;
+
   private boolean isConsumed;
   private boolean hasDiskLag;
 
-  ReadAhead(ScanResources resources, IoAccount account) {
+  ReadAhead(ScanResources resources, IoAccount account, int readOrder) {
+    this.readOrder = readOrder;
     this.resources = resources;
     this.account = account;
     List<Disk> disks = resources.disks();
@@ -54,6 +64,7 @@ final class ReadAhead {
       for (SliceRead slice : rowGroup.slices) {
         if (slice.isPending) {
           slices.add(slice);
+          plannedBytes += slice.length;
         }
       }
       divideBudget(slices.subList(previousCount, slices.size()));
@@ -72,6 +83,7 @@ final class ReadAhead {
   /** Starts the runs that {@code rowGroup} still lacks. */
   void requireRowGroup(RowGroupRead rowGroup, StripedFileReader files) {
     isConsumed = true;
+    setRetainedBytes(0);
     for (SliceRead slice : rowGroup.slices) {
       if (slice.isPending) {
         startRun(slice, getRunBytes(slice), files);
@@ -81,7 +93,26 @@ final class ReadAhead {
 
   /** Starts the next runs while they fit the budget. */
   void startRuns(StripedFileReader files) {
-    long limitBytes = resources.buffers().getLimitBytes(heldBytes, isConsumed);
+    startRuns(files, resources.buffers().getLimitBytes(heldBytes, isConsumed));
+  }
+
+  /** Starts the next run, and further ones while they fit the budget for prefetching. */
+  void prefetchRuns(StripedFileReader files) {
+    if (hasPendingSlices()) {
+      startRun(pendingSlices.element(), getRunBytes(pendingSlices.element()), files);
+    }
+    startRuns(files, resources.buffers().getPrefetchLimitBytes(heldBytes));
+  }
+
+  /** Charges the budget for memory other than buffers, until a lane starts to read the scan. */
+  void setRetainedBytes(long bytes) {
+    if (bytes != retainedBytes) {
+      setHeldBytes(heldBytes + bytes - retainedBytes);
+      retainedBytes = bytes;
+    }
+  }
+
+  private void startRuns(StripedFileReader files, long limitBytes) {
     while (hasPendingSlices()) {
       long runBytes = getRunBytes(pendingSlices.element());
       if (heldBytes + runBytes > limitBytes) {
@@ -161,7 +192,8 @@ final class ReadAhead {
     BufferRead read = new BufferRead(resources, slices, account);
     reads.add(read);
     setHeldBytes(heldBytes + read.length);
-    read.startRead(hasDiskLag ? null : files);
+    boolean isShort = plannedBytes < SHORT_SCAN_RUN_FRACTION * efficientRunBytes;
+    read.startRead(hasDiskLag ? null : files, isShort ? 0 : readOrder);
   }
 
   private void setHeldBytes(long bytes) {

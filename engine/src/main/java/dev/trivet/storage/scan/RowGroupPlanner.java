@@ -27,6 +27,8 @@ final class RowGroupPlanner {
   private final BitSet usedColumns = new BitSet();
   private final Deque<RowGroupView> rowGroups = new ArrayDeque<>();
   private @Nullable CompletableFuture<DeletionBitmap> sectionDeletions;
+  private long plannedRowCount;
+  private long selectedRowCount;
 
   RowGroupPlanner(ScanRequest request, ScanResources resources, ScanCounters counters) {
     this.request = request;
@@ -75,6 +77,26 @@ final class RowGroupPlanner {
     return true;
   }
 
+  /** Returns how many planned pages the filters still accept. */
+  int countMatchingPages(RowGroupRead rowGroup) {
+    int pageCount = 0;
+    for (int page : rowGroup.pages) {
+      pageCount += filters.mayMatch(rowGroup.view, page) ? 1 : 0;
+    }
+    return pageCount;
+  }
+
+  void revertCounters() {
+    countRows(-plannedRowCount, -selectedRowCount);
+  }
+
+  private void countRows(long plannedCount, long selectedCount) {
+    plannedRowCount += plannedCount;
+    selectedRowCount += selectedCount;
+    counters.selectedRowCount().addAndGet(selectedCount);
+    counters.plannedRowCount().addAndGet(plannedCount);
+  }
+
   private void startSection(ScanSection section) {
     sectionDeletions = null;
     int startWord = 0;
@@ -88,7 +110,7 @@ final class RowGroupPlanner {
   private @Nullable CompletableFuture<DeletionBitmap> readDeletions(RowGroupView first) {
     if (sectionDeletions == null && first.getSection().load().deletions().rowCount() > 0) {
       while (!rowGroups.isEmpty() && !mayMatch(rowGroups.getLast())) {
-        counters.plannedRowCount().addAndGet(rowGroups.removeLast().index.getRowCount());
+        countRows(rowGroups.removeLast().index.getRowCount(), 0);
       }
       int endWord = (rowGroups.isEmpty() ? first : rowGroups.getLast()).getEndWord();
       sectionDeletions =
@@ -107,15 +129,14 @@ final class RowGroupPlanner {
     RowGroupIndex rowGroup = view.index;
     int[] pages = new int[rowGroup.getPageCount()];
     int pageCount = 0;
-    long selectedRowCount = 0;
+    long matchingRowCount = 0;
     for (int page = 0; page < pages.length; page++) {
       if (filters.mayMatch(view, page)) {
         pages[pageCount++] = page;
-        selectedRowCount += rowGroup.getPageRowCount(page);
+        matchingRowCount += rowGroup.getPageRowCount(page);
       }
     }
-    counters.selectedRowCount().addAndGet(selectedRowCount);
-    counters.plannedRowCount().addAndGet(rowGroup.getRowCount());
+    countRows(rowGroup.getRowCount(), matchingRowCount);
     return Arrays.copyOf(pages, pageCount);
   }
 

@@ -29,6 +29,16 @@ final class RowGroupRead {
     this.slices = slices;
   }
 
+  /** Returns the memory of the metadata, the cached blocks and the bitmap of deleted rows. */
+  long getRetainedBytes() {
+    boolean hasDeletions = view.getSection().load().deletions().rowCount() > 0;
+    long bytes = getMetadataBytes() + (hasDeletions ? index.getRowCount() / Byte.SIZE : 0);
+    for (SliceRead slice : slices) {
+      bytes += slice.isPending || slice.getSource() != null ? 0 : slice.length;
+    }
+    return bytes;
+  }
+
   /** Returns about the memory that this object retains before its slices are read. */
   long getMetadataBytes() {
     return (slices.size() + 1L)

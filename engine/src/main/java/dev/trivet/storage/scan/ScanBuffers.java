@@ -5,6 +5,7 @@ import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.Sizing;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +13,19 @@ import org.jspecify.annotations.Nullable;
  * outlive young collections, so new ones would fill the old generation at the disks' rate.
  */
 public final class ScanBuffers {
+  /** Scans whose lanes have not started read only while all scans hold less of the budget. */
+  private static final double PREFETCH_BUDGET_FRACTION = 2.0 / 3;
+
+  /** The disks are about to become idle if less than this fraction of the budget is queued. */
+  private static final double IDLE_BUDGET_FRACTION = 1.0 / 8;
+
   private final long budgetBytes;
   private final int bufferBytes;
   private final Deque<byte[]> freeBuffers = new ArrayDeque<>();
   private long heldBytes;
   private int holderCount;
+  private long queuedBytes;
+  private @Nullable CompletableFuture<Void> prefetchSignal;
 
   public ScanBuffers(Sizing sizing) {
     budgetBytes = sizing.getReadAheadBytes();
@@ -44,9 +53,36 @@ public final class ScanBuffers {
   }
 
   /** Records the change in the bytes that one scan holds. */
-  synchronized void changeHeldBytes(long oldBytes, long newBytes) {
-    heldBytes += newBytes - oldBytes;
-    holderCount += Long.signum(newBytes) - Long.signum(oldBytes);
+  void changeHeldBytes(long oldBytes, long newBytes) {
+    synchronized (this) {
+      heldBytes += newBytes - oldBytes;
+      holderCount += Long.signum(newBytes) - Long.signum(oldBytes);
+    }
+    completePrefetchSignal();
+  }
+
+  /** Records the start of a read, or with negative {@code bytes} its end. */
+  void addQueuedBytes(long bytes) {
+    synchronized (this) {
+      queuedBytes += bytes;
+    }
+    completePrefetchSignal();
+  }
+
+  /** Like {@link #getLimitBytes}, for a scan that reads while the disks would be idle. */
+  synchronized long getPrefetchLimitBytes(long ownBytes) {
+    return (long) (PREFETCH_BUDGET_FRACTION * budgetBytes) - (heldBytes - ownBytes);
+  }
+
+  /** Returns a future that completes once few reads are queued and the budget has room. */
+  public synchronized CompletableFuture<Void> getPrefetchSignal() {
+    if (allowsPrefetch()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (prefetchSignal == null) {
+      prefetchSignal = new CompletableFuture<>();
+    }
+    return prefetchSignal;
   }
 
   /** Returns an array for {@code length} bytes and a decoder's padding. */
@@ -64,6 +100,22 @@ public final class ScanBuffers {
         && heldBytes + (long) freeBuffers.size() * bufferBytes <= budgetBytes) {
       freeBuffers.push(buffer);
     }
+  }
+
+  private boolean allowsPrefetch() {
+    return queuedBytes < IDLE_BUDGET_FRACTION * budgetBytes && getPrefetchLimitBytes(0) > 0;
+  }
+
+  private void completePrefetchSignal() {
+    CompletableFuture<Void> signal;
+    synchronized (this) {
+      if (prefetchSignal == null || !allowsPrefetch()) {
+        return;
+      }
+      signal = prefetchSignal;
+      prefetchSignal = null;
+    }
+    signal.complete(null);
   }
 
   private synchronized byte @Nullable [] pollFreeBuffer() {

@@ -11,6 +11,7 @@ import java.util.List;
  * @param outputIndexes the emitted columns, as indexes into {@code columnIndexes}
  * @param batchRowCount the maximum row count of an emitted batch
  * @param usesCache whether the scan reads and fills the worker's buffer cache
+ * @param readOrder disks serve the requests of {@code account} with the lowest value first
  */
 public record ScanRequest(
     TableVersion table,
@@ -20,7 +21,31 @@ public record ScanRequest(
     int[] outputIndexes,
     int batchRowCount,
     boolean usesCache,
-    IoAccount account) {
+    IoAccount account,
+    int readOrder) {
+
+  /** Creates a request whose reads are served in the order of their arrival. */
+  public ScanRequest(
+      TableVersion table,
+      int[] buckets,
+      int[] columnIndexes,
+      List<ScanFilter> filters,
+      int[] outputIndexes,
+      int batchRowCount,
+      boolean usesCache,
+      IoAccount account) {
+    this(
+        table,
+        buckets,
+        columnIndexes,
+        filters,
+        outputIndexes,
+        batchRowCount,
+        usesCache,
+        account,
+        0);
+  }
+
   /** Returns the table columns of {@code indexes}, which refer to {@link #columnIndexes}. */
   int[] getTableColumns(int[] indexes) {
     int[] columns = new int[indexes.length];

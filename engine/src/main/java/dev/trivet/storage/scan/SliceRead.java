@@ -50,6 +50,10 @@ final class SliceRead {
     return next;
   }
 
+  boolean hasArrived() {
+    return !isPending && (source == null || source.hasArrived());
+  }
+
   int getSourceOffset() {
     return sourceOffset;
   }

@@ -167,6 +167,20 @@ class DiskQueueTest {
   }
 
   @Test
+  void aReadOfALowerOrderPassesALongOneOfItsAccountAfterOneTurn() {
+    AtomicLong precedingBytes = new AtomicLong();
+    List<FileSpan> wholeFile = List.of(new FileSpan(0, 0, FILE_BYTES));
+    serveRequests(
+        () -> {
+          requests.add(file.readAsync(wholeFile, new byte[FILE_BYTES], account, /* order= */ 1));
+          requests.add(
+              file.readAsync(0, 1, account)
+                  .thenRun(() -> precedingBytes.set(account.getDiskBytes())));
+        });
+    assertThat(precedingBytes).hasValueLessThan(20L * SEEK_BYTES);
+  }
+
+  @Test
   void aCanceledReadIsNotServed() {
     serveRequests(
         () -> {

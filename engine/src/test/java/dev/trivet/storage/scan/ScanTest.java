@@ -28,10 +28,12 @@ import dev.trivet.storage.table.TableVersion;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -164,12 +166,12 @@ class ScanTest {
         cluster
             .getNode(nodeId)
             .storage()
-            .openScan(
-                scan,
-                laneCount,
-                () -> List.of(new RangeFilter(DAY, days.low, days.high)),
-                new ScanCounters(),
-                new CompletableFuture<>());
+            .startScan(scan, laneCount, new ScanCounters(), new CompletableFuture<>())
+            .openReaders(
+                Stream.generate(
+                        () -> List.<ScanFilter>of(new RangeFilter(DAY, days.low, days.high)))
+                    .limit(laneCount)
+                    .toList());
     List<CompletableFuture<List<List<Object>>>> lanes =
         readers.stream()
             .skip(1)
@@ -186,8 +188,8 @@ class ScanTest {
         cluster
             .getNode("a")
             .storage()
-            .openScan(
-                createFullScan(table), 7, List::of, new ScanCounters(), new CompletableFuture<>());
+            .startScan(createFullScan(table), 7, new ScanCounters(), new CompletableFuture<>())
+            .openReaders(Collections.nCopies(7, List.of()));
     assertThat(readers).allMatch(reader -> reader.read() != null);
     readers.forEach(BatchReader::close);
   }
@@ -223,6 +225,30 @@ class ScanTest {
   }
 
   @Test
+  void aScanThatAFilterHasMadeStaleIsDiscardedWithItsCountsAndItsBudget() {
+    StorageCluster.Node node = cluster.getNode("a");
+    RangeFilter days = new RangeFilter(DAY, 0, Long.MAX_VALUE);
+    ScanRequest request = createScan(table, new int[] {ID, ITEM, CODE}, List.of(days), 2048, false);
+    ScanCounters counters = new ScanCounters();
+    node.disks().forEach(disk -> disk.getThrottle().setRate(16 << 10));
+    try {
+      ParallelScan scan = node.storage().startScan(request, 1, counters, new CompletableFuture<>());
+      scan.prefetchRuns();
+      CompletableFuture<Void> prefetchSignal = node.storage().getPrefetchSignal();
+      assertThat(prefetchSignal).isNotDone();
+      assertThat(scan.isPlanStale()).isFalse();
+      days.low = 98;
+      assertThat(scan.isPlanStale()).isTrue();
+      scan.discard();
+      assertThat(prefetchSignal).isDone();
+    } finally {
+      node.disks().forEach(disk -> disk.getThrottle().setRate(TokenBucket.UNLIMITED));
+    }
+    assertThat(counters.plannedRowCount()).hasValue(0);
+    assertThat(counters.selectedRowCount()).hasValue(0);
+  }
+
+  @Test
   void readsWhatLaggingDisksHaveQueuedFromTheOtherReplica() {
     StorageCluster.Node node = cluster.getNode("a");
     ScanRequest request = StorageCluster.createFullScan(table);
@@ -232,7 +258,10 @@ class ScanTest {
     node.disks().forEach(disk -> disk.getThrottle().setRate(16 << 10));
     try {
       BatchReader reader =
-          node.storage().openScan(request, 1, List::of, counters, diskLag).getFirst();
+          node.storage()
+              .startScan(request, 1, counters, diskLag)
+              .openReaders(List.of(List.of()))
+              .getFirst();
       diskLag.complete(null);
       assertThat(StorageCluster.countRows(StorageCluster.readRows(reader, request)))
           .isEqualTo(StorageCluster.countRows(allRows));

@@ -20,14 +20,11 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.PlanNode.ReadOutput;
-import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.QueryStatistics;
-import dev.trivet.storage.scan.ScanFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 
 /** Runs a query that scans no table on one task of the coordinator, so it needs no worker. */
 final class LocalQuery implements FragmentInputs {
@@ -64,11 +61,6 @@ final class LocalQuery implements FragmentInputs {
   @Override
   public List<BatchReader> openOutput(ReadOutput node, int task) {
     return List.of(requireNonNull(outputs.get(node.fragmentId())).openReader());
-  }
-
-  @Override
-  public List<BatchReader> openScan(Scan scan, int[] buckets, Supplier<List<ScanFilter>> filters) {
-    throw new IllegalStateException("a local plan scans table " + scan.tableName());
   }
 
   @Override

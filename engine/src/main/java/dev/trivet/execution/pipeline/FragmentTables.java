@@ -1,0 +1,26 @@
+package dev.trivet.execution.pipeline;
+
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.ScanColumn;
+import dev.trivet.storage.scan.ParallelScan;
+import dev.trivet.storage.scan.ScanFilter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A fragment's access to a worker's stored tables. */
+public interface FragmentTables {
+  /** Starts reading {@code scan}. Disks serve the fragment's lowest {@code readOrder} first. */
+  ParallelScan startScan(Scan scan, int[] buckets, List<ScanFilter> filters, int readOrder);
+
+  /** Returns whether a filter on {@code column} is likely to exclude whole pages. */
+  boolean isClustered(Scan scan, int[] buckets, ScanColumn column);
+
+  /** Returns false if the buffer cache is expected to serve all scans. */
+  boolean expectsDiskReads();
+
+  /**
+   * Returns a future that completes once the disks are about to become idle and the read-ahead
+   * budget has room.
+   */
+  CompletableFuture<Void> getPrefetchSignal();
+}

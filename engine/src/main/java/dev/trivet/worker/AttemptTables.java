@@ -1,0 +1,71 @@
+package dev.trivet.worker;
+
+import dev.trivet.execution.pipeline.FragmentProfiler;
+import dev.trivet.execution.pipeline.FragmentTables;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.ScanColumn;
+import dev.trivet.storage.Storage;
+import dev.trivet.storage.scan.ParallelScan;
+import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.scan.ScanRequest;
+import dev.trivet.storage.table.TableVersion;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Translates the scan nodes of one attempt to requests of the worker's storage. */
+record AttemptTables(
+    FragmentAttempt attempt,
+    Storage storage,
+    FragmentProfiler profiler,
+    int batchRowCount,
+    CompletableFuture<Void> diskLag)
+    implements FragmentTables {
+  @Override
+  public ParallelScan startScan(Scan scan, int[] buckets, List<ScanFilter> filters, int readOrder) {
+    int[] storageIndexes = new int[scan.columns().size()];
+    Column[] columns = new Column[storageIndexes.length];
+    for (int index = 0; index < columns.length; index++) {
+      storageIndexes[index] = scan.columns().get(index).storageIndex();
+      columns[index] = scan.columns().get(index).column();
+    }
+    return storage.startScan(
+        new ScanRequest(
+            findTable(scan),
+            buckets,
+            storageIndexes,
+            filters,
+            Column.findIndexes(scan.outputs(), List.of(columns)),
+            batchRowCount,
+            attempt.request.options().usesBufferCache(),
+            attempt.account,
+            readOrder),
+        attempt.laneCount,
+        profiler.getScanCounters(scan),
+        diskLag);
+  }
+
+  @Override
+  public boolean isClustered(Scan scan, int[] buckets, ScanColumn column) {
+    return storage.isClustered(findTable(scan), buckets, column.storageIndex(), column.domain());
+  }
+
+  @Override
+  public boolean expectsDiskReads() {
+    return !attempt.request.options().usesBufferCache() || storage.hasRecentCacheMisses();
+  }
+
+  @Override
+  public CompletableFuture<Void> getPrefetchSignal() {
+    return storage.getPrefetchSignal();
+  }
+
+  private TableVersion findTable(Scan scan) {
+    for (TableVersion table : attempt.request.tables()) {
+      if (table.tableId() == scan.tableId()) {
+        return table;
+      }
+    }
+    throw new IllegalStateException("the request lacks table " + scan.tableName());
+  }
+}

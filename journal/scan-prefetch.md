@@ -1,0 +1,49 @@
+# Prefetching a task's later scans
+
+## Problem
+
+On `siltmark-240` with the cache off, the lighter queries took far longer than their busiest disk worked: q01 2.75 s
+against 1.87 s, q08 2.24 against 1.55, and q09 2.80 against 1.46. Their profiles showed three causes.
+
+- A scan started to read only when its runtime filters and hash tables were built. In q09, `sales` waited for 1.0 s.
+- Only two buckets were open at once, so their read-ahead ended long before the budget did.
+- A disk served one query's requests in the order of arrival. In q01, the 18 kB of `products` were joined at 0.90 s,
+  and no row of `sales` could be probed before that.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| More buckets at once | Each holds its hash tables, which the plan has not budgeted. It does not help before a filter is built. |
+| A store of prefetched chunks, in which scans look | Every chunk would be planned twice, and two scans would own one buffer. |
+| Prefetch every scan at the lowest priority | q10 needs a tenth of `sales`, so most of its prefetched bytes would be useless. |
+| **Start the scan itself early, and give it lanes later** | Chosen. Only this one was built. |
+
+## Design
+
+Preparing a plan registers each scan of each range and bucket with the task's `ScanScheduler`, in the order of need.
+That position also orders the scan's disk requests. The disk sorts them only between turns, so a run is not cut short.
+
+The scheduler starts the next scan's reads when the worker's queue is nearly empty. On disks that are busy anyway it
+does nothing, and so takes no budget from the runs of the current scan. It does not run while the cache has over 95% hits.
+
+`PruningPredictor` holds back a scan if a filter that it still lacks reads a clustered column: one whose pages span
+less than half of its domain. The exception is the filter of a co-located join whose build side reads all its pages and
+keeps at least one row in 256. If a filter excludes pages after all, the scan is planned again whenever that reads fewer
+bytes than it still waits for. A wrong prediction wastes at most two thirds of the read-ahead budget at a time.
+
+## Gain
+
+16 workers with `siltmark-240`'s data, rates and memory each, on 4 cores of a loaded machine, with the cache off.
+Median and worst of three alternating runs, in seconds. The read order was not timed by itself.
+
+| Query | Before | After | Busiest disk | MB read, before and after |
+|---|---|---|---|---|
+| q01 | 1.90, 1.91 | 1.76, 1.78 | 1.50 | 70.8, 70.8 |
+| q03 | 1.05, 1.11 | 1.09, 1.17 | 0.65 | 24.4, 24.4 |
+| q04 | 1.55, 1.75 | 1.42, 1.60 | 1.10 | 46.2, 46.2 |
+| q06 | 1.06, 1.10 | 0.98, 1.04 | 0.54 | 19.6, 19.6 |
+| q08 | 1.65, 1.72 | 1.57, 1.58 | 1.23 | 57.9, 58.0 |
+| q09 | 1.71, 1.74 | 1.53, 1.83 | 1.01 | 46.3, 46.3 |
+
+q03 gains nothing: each of its scans needs the previous one's filter in order to skip most pages.
