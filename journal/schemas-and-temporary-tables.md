@@ -43,3 +43,10 @@ permanent `t`, so the session refuses names until `DISCARD TEMP`.
 Preconditions by schema id looked sufficient. But a transaction that copied `one.t`, and emptied `one.t` after another
 had swapped two schemas' names, removed rows that it had not copied. `SchemaTest` showed that for four statements.
 `SameSchema` now covers the names of the schemas that a transaction has read.
+
+## Access rules and replay
+
+Temporary tables changed an access rule: a `READ ONLY` role may write them. Entries used to store "this role has this
+privilege", so a later release with other rules could have replayed a commit as a rejection. The coordinator now
+evaluates the rule, and the entry stores its premises: the roles, the owners and one grant. If a premise changes
+before the entry applies, the commit evaluates the rule again.

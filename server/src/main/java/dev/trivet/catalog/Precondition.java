@@ -30,6 +30,13 @@ public sealed interface Precondition {
     return false;
   }
 
+  /**
+   * Returns what the log stores for this precondition, given the {@code latest} committed state.
+   */
+  default List<Precondition> listStoredForms(CatalogState latest) {
+    return List.of(this);
+  }
+
   /** The table has the same name and columns, unless it was dropped. */
   record SameDefinition(long tableId, long alterationCount) implements Precondition {
     public static SameDefinition of(Table table) {
@@ -180,9 +187,21 @@ public sealed interface Precondition {
     }
   }
 
-  /** The role has the privilege on the object, unless the object was dropped. */
+  /**
+   * The role has the privilege on the object, unless the object was dropped. The log stores the
+   * roles and grants from which that follows, so that a change of the rules alters no replay.
+   */
   record RetainedPrivilege(long roleId, long objectId, Privilege privilege)
       implements Precondition {
+    @Override
+    public List<Precondition> listStoredForms(CatalogState latest) {
+      checkState(latest);
+      return latest
+          .findObject(objectId)
+          .map(object -> RoleRights.of(latest, roleId).listPremises(object, privilege))
+          .orElse(List.of());
+    }
+
     boolean holdsIn(CatalogState state) {
       return state
           .findObject(objectId)
@@ -196,6 +215,17 @@ public sealed interface Precondition {
         throw createConflict(
             "another transaction has revoked rights on %s",
             state.findObject(objectId).orElseThrow().formatName());
+      }
+    }
+  }
+
+  /** The object has at least these grants, unless it was dropped. */
+  record RetainedGrants(long objectId, List<Acl.Grant> grants) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      CatalogObject object = state.findObject(objectId).orElse(null);
+      if (object != null && !object.getAcl().grants().containsAll(grants)) {
+        throw createConflict("another transaction has revoked rights on %s", object.formatName());
       }
     }
   }

@@ -1,6 +1,7 @@
 package dev.trivet.catalog;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,12 +10,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/**
- * The rules that give one role its privileges in one catalog state. {@link
- * Precondition.RetainedPrivilege} evaluates them when the log is replayed, so a rule that changes
- * the answer for an existing state needs a new precondition.
- */
+/** The rules that give one role its privileges in one catalog state. */
 final class RoleRights {
   private static final Set<Privilege> ROW_CHANGES =
       Set.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE);
@@ -62,8 +60,26 @@ final class RoleRights {
           default ->
               object instanceof User
                   ? inheritsRole(object.id())
-                  : hasImplicitPrivilege(object, privilege) || hasGrant(object, privilege);
+                  : hasImplicitPrivilege(object, privilege)
+                      || streamGrants(object, privilege).findAny().isPresent();
         };
+  }
+
+  /** Returns facts that keep {@link #hasPrivilege} true for as long as they hold. */
+  List<Precondition> listPremises(CatalogObject object, Privilege privilege) {
+    List<Precondition> premises = new ArrayList<>();
+    memberRoles.values().stream()
+        .filter(
+            member -> member.id() != ObjectIds.PUBLIC_ROLE && !PredefinedRoles.containsRole(member))
+        .forEach(member -> premises.add(new Precondition.SameUser(member.name(), member)));
+    if (!role.superuser()) {
+      premises.add(new Precondition.SameOwner(database.id(), database.getOwnerId()));
+      premises.add(new Precondition.SameOwner(object.id(), object.getOwnerId()));
+      premises.add(
+          new Precondition.RetainedGrants(
+              object.id(), streamGrants(object, privilege).limit(1).toList()));
+    }
+    return premises;
   }
 
   /**
@@ -96,10 +112,10 @@ final class RoleRights {
     return inheritedRoles.containsKey(roleId);
   }
 
-  private boolean hasGrant(CatalogObject object, Privilege privilege) {
+  private Stream<Acl.Grant> streamGrants(CatalogObject object, Privilege privilege) {
     return object.getAcl().grants().stream()
         .filter(grant -> grant.privilege() == privilege)
-        .anyMatch(
+        .filter(
             grant -> grant.granteeId() == ObjectIds.PUBLIC_ROLE || inheritsRole(grant.granteeId()));
   }
 

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a transaction has seen of other transactions' commits, and which of that its changes rely
@@ -173,10 +174,25 @@ final class ReadSet {
   }
 
   Change createChange() {
+    return new Change.Require(streamPreconditions().toList());
+  }
+
+  /** Returns the preconditions in the form that the log stores. */
+  Change createStoredChange(CatalogState latest) {
+    // A dropped or restricted user loses its privileges too, and the error should name that cause.
+    streamPreconditions()
+        .filter(Precondition.RetainedRights.class::isInstance)
+        .forEach(fact -> fact.checkState(latest));
     return new Change.Require(
-        preconditions.stream()
-            .filter(fact -> !(includesConcurrentRows && fact instanceof Precondition.SameRows))
+        streamPreconditions()
+            .flatMap(fact -> fact.listStoredForms(latest).stream())
+            .distinct()
             .toList());
+  }
+
+  private Stream<Precondition> streamPreconditions() {
+    return preconditions.stream()
+        .filter(fact -> !(includesConcurrentRows && fact instanceof Precondition.SameRows));
   }
 
   private static Collection<StoredRelation> collectSources(

@@ -36,7 +36,8 @@ public final class Transaction implements AutoCloseable {
   private record GroupKey(long tableId, @Nullable String label) {}
 
   /** {@code hasNewDeletions} is whether the preconditions of a {@link RowChange} have advanced. */
-  private record CommitCheck(Placement placement, boolean hasNewDeletions, boolean hasNewLabels) {}
+  private record CommitCheck(
+      Placement placement, Change preconditions, boolean hasNewDeletions, boolean hasNewLabels) {}
 
   private final Transactions transactions;
   private final Catalog catalog;
@@ -83,7 +84,8 @@ public final class Transaction implements AutoCloseable {
       checkRowChanges(base);
       return stagedChanges.isEmpty()
           ? base
-          : base.withState(base.getState().applyChanges(getChanges()), base::close);
+          : base.withState(
+              base.getState().applyChanges(getChanges(readSet.createChange())), base::close);
     } catch (RuntimeException e) {
       base.close();
       throw e;
@@ -369,11 +371,14 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
-   * Repeats if the placement changes, or other rows are deleted, between the checks and the entry.
+   * Repeats if the placement or a grant changes, or other rows are deleted, between the checks and
+   * the entry.
    */
   private long commitEntry() {
-    Placement placement = checkLatestState().placement;
+    CommitCheck check = checkLatestState();
     while (true) {
+      Placement placement = check.placement;
+      Change preconditions = check.preconditions;
       List<Change> entry = new ArrayList<>(labelChanges);
       for (Load load : loads) {
         if (load.isStaged()) {
@@ -382,17 +387,19 @@ public final class Transaction implements AutoCloseable {
         }
       }
       entry.add(new Change.RequireEpoch(placement.epoch()));
-      entry.addAll(getChanges());
+      entry.addAll(getChanges(preconditions));
       try {
         return catalog.commitChanges(entry);
       } catch (TrivetException e) {
-        long checkedEpoch = placement.epoch();
+
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
           throw e;
         }
-        CommitCheck check = checkLatestState();
-        placement = check.placement;
-        if (placement.epoch() == checkedEpoch && !check.hasNewDeletions && !check.hasNewLabels) {
+        check = checkLatestState();
+        if (check.placement.epoch() == placement.epoch()
+            && check.preconditions.equals(preconditions)
+            && !check.hasNewDeletions
+            && !check.hasNewLabels) {
           throw e;
         }
       }
@@ -416,6 +423,7 @@ public final class Transaction implements AutoCloseable {
       labelChanges = labeledLoads.createChanges(snapshot.getState());
       return new CommitCheck(
           snapshot.getPlacement(),
+          getReadSet().createStoredChange(snapshot.getState()),
           checkRowChanges(snapshot),
           !labelChanges.equals(previousChanges));
     }
@@ -468,9 +476,8 @@ public final class Transaction implements AutoCloseable {
     LoadGroup.limitSamples(groups);
   }
 
-  private List<Change> getChanges() {
-    return Stream.concat(
-            Stream.of(getReadSet().createChange()), stagedChanges.stream().map(Supplier::get))
+  private List<Change> getChanges(Change preconditions) {
+    return Stream.concat(Stream.of(preconditions), stagedChanges.stream().map(Supplier::get))
         .toList();
   }
 
