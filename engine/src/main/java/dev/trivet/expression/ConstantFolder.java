@@ -45,8 +45,10 @@ public final class ConstantFolder {
    * is left for run time, where no row may reach it.
    */
   public static Expression fold(Expression expression) {
-    return foldNode(
-        OperandRewrites.rewriteNode(Expressions.mapChildren(expression, ConstantFolder::fold)));
+    return RowLists.rewriteNode(
+        foldNode(
+            OperandRewrites.rewriteNode(
+                Expressions.mapChildren(expression, ConstantFolder::fold))));
   }
 
   /** Returns the value of an expression that reads no column, or throws its error. */

@@ -168,6 +168,14 @@ public final class ExpressionCompiler {
     if (operator != null) {
       return compileArithmetic(call, operator);
     }
+    if (call.function().equals(RowLists.FUNCTION)) {
+      return new RowListEvaluator(
+          call,
+          call.arguments().stream()
+              .limit(call.arguments().size() - 1L)
+              .map(this::compileNode)
+              .toList());
+    }
     if (call.function().equals(ErrorCalls.CATCH_FUNCTION)) {
       return new CatchErrorEvaluator(call.arguments().getFirst(), input);
     }

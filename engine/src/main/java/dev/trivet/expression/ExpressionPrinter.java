@@ -50,6 +50,12 @@ public final class ExpressionPrinter {
   private static String printCall(Call call) {
     List<Expression> arguments = call.arguments();
     String name = call.function();
+    if (name.equals(RowLists.FUNCTION)) {
+      return "(%s) IN (%d rows)"
+          .formatted(
+              printList(arguments.subList(0, arguments.size() - 1)),
+              RowListEvaluator.countRows(call));
+    }
     if (!isInfix(call)) {
       return name + "(" + printList(arguments) + ")";
     }

@@ -59,7 +59,9 @@ public final class ExpressionProperties {
 
   private static boolean canCallFail(Call call) {
     String name = call.function();
-    if (Comparison.find(name) != null || name.equals("is_not_distinct_from")) {
+    if (Comparison.find(name) != null
+        || name.equals("is_not_distinct_from")
+        || name.equals(RowLists.FUNCTION)) {
       return false;
     }
     if (name.equals("like") || name.equals("ilike")) {

@@ -76,8 +76,8 @@ public sealed interface PlanNode {
       implements Unary {}
 
   /**
-   * A hash join, or a nested loop if there are no keys. The binder puts the whole condition in
-   * {@code residual}, and the optimizer extracts the keys.
+   * A hash join, or a nested loop if there are neither keys nor indexes. The binder puts the whole
+   * condition in {@code residual}, and the optimizer extracts the keys.
    *
    * @param id unique among the query's joins and exchanges; the binder leaves it 0
    * @param residual the rest of the join condition; TRUE for none
@@ -85,6 +85,7 @@ public sealed interface PlanNode {
    * @param mark the column that a MARK join defines
    * @param maxResidentBytes the most memory for each of its hash tables. Builds run at once, so a
    *     join that is planned to spill would otherwise take the memory of one that is not.
+   * @param indexes if not empty, {@code residual} is evaluated only on their candidates
    */
   record Join(
       int id,
@@ -96,9 +97,36 @@ public sealed interface PlanNode {
       List<Column> outputs,
       @Nullable Column mark,
       List<RuntimeFilter> runtimeFilters,
-      long maxResidentBytes)
+      long maxResidentBytes,
+      List<JoinIndex> indexes)
       implements PlanNode {
     public static final long NO_MEMORY_LIMIT = Long.MAX_VALUE;
+
+    /** Creates a join without indexes. */
+    public Join(
+        int id,
+        JoinType type,
+        PlanNode left,
+        PlanNode right,
+        List<JoinKey> keys,
+        Expression residual,
+        List<Column> outputs,
+        @Nullable Column mark,
+        List<RuntimeFilter> runtimeFilters,
+        long maxResidentBytes) {
+      this(
+          id,
+          type,
+          left,
+          right,
+          keys,
+          residual,
+          outputs,
+          mark,
+          runtimeFilters,
+          maxResidentBytes,
+          List.of());
+    }
 
     @Override
     public List<PlanNode> children() {

@@ -128,6 +128,8 @@ public record PlannerSettings(
     REMOTE_LOOKUPS,
     /** Building a hash table on the output of another join. */
     BUSHY_JOINS,
+    /** Indexing a build side by the inequalities and disjunctions of the join condition. */
+    JOIN_INDEXES,
     /** Ending a fragment between two joins, to free the memory of its hash tables. */
     STORED_BOUNDARIES,
     /** Repartitioning by disk rate in a plan that spills, or that stores outputs on disk. */
@@ -189,6 +191,7 @@ public record PlannerSettings(
                 value,
                 Optimization.REPLANNING,
                 Optimization.CHECKPOINTS,
+                Optimization.JOIN_INDEXES,
                 Optimization.SEMI_JOIN_REDUCTION,
                 Optimization.PARTITION_SPLITTING,
                 Optimization.PARTITION_REUSE,

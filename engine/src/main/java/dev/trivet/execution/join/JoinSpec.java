@@ -7,6 +7,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinIndex;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
@@ -134,7 +135,16 @@ public final class JoinSpec {
 
   /** Returns the most memory that a build row takes without its strings. */
   int getFixedRowBytes() {
-    return wordCount * Long.BYTES + JoinTable.DIRECTORY_BYTES_PER_ROW + getMatchFlagBytes();
+    return wordCount * Long.BYTES
+        + JoinTable.DIRECTORY_BYTES_PER_ROW
+        + getMatchFlagBytes()
+        + getIndexBytes();
+  }
+
+  /** Returns the memory per build row of all indexes, while the last one is built. */
+  private int getIndexBytes() {
+    int indexCount = join.indexes().size();
+    return indexCount == 0 ? 0 : indexCount * JoinIndex.BYTES_PER_ROW + IndexPoints.BYTES_PER_ROW;
   }
 
   /** Returns the memory per build row that records whether it has matched. */

@@ -1,5 +1,9 @@
 package dev.trivet.execution.join;
 
+import dev.trivet.execution.LaneTeam;
+import dev.trivet.plan.JoinIndex;
+import java.util.List;
+
 /**
  * An immutable hash table of packed rows, in the order of its {@link RankDirectory}. Any number of
  * threads may probe it, each with its own {@link RowFinder}.
@@ -27,18 +31,49 @@ final class JoinTable implements BuildTable {
   final Summary summary;
   final WordPages words;
 
+  /** Empty, or one for each index of the join. */
+  final List<TableIndex> indexes;
+
   JoinTable(
       JoinSpec spec,
       RankDirectory directory,
       WordPages words,
       StringPages strings,
       Summary summary) {
+    this(spec, directory, words, strings, summary, List.of());
+  }
+
+  private JoinTable(
+      JoinSpec spec,
+      RankDirectory directory,
+      WordPages words,
+      StringPages strings,
+      Summary summary,
+      List<TableIndex> indexes) {
+    this.indexes = indexes;
     this.spec = spec;
     this.directory = directory;
     this.words = words;
     this.strings = strings;
     this.summary = summary;
     codeMask = spec.codeMask;
+  }
+
+  /**
+   * Returns this table with the join's indexes, which unique codes make needless. The caller leads
+   * {@code team}.
+   */
+  JoinTable addIndexes(LaneTeam team) {
+    return spec.join.indexes().isEmpty() || hasUniqueCodes()
+        ? this
+        : new JoinTable(
+            spec, directory, words, strings, summary, TableIndex.buildIndexes(this, team));
+  }
+
+  /** Returns the key code of {@code row}, or -1 if it matches nothing. */
+  long getCode(int row) {
+    long code = words.getFirstWord(row) & codeMask;
+    return code < spec.unmatchableCode ? code : -1;
   }
 
   @Override
@@ -57,6 +92,7 @@ final class JoinTable implements BuildTable {
     return words.getRetainedBytes()
         + strings.getRetainedBytes()
         + directory.entries.getRetainedBytes()
-        + (long) summary.rowCount() * spec.getMatchFlagBytes();
+        + (long) summary.rowCount()
+            * (spec.getMatchFlagBytes() + indexes.size() * JoinIndex.BYTES_PER_ROW);
   }
 }

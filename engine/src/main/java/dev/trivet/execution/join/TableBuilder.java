@@ -74,7 +74,7 @@ public final class TableBuilder {
       builder.partitions = builder.partitionRows(input);
       entries = Objects.requireNonNull(builder.tryBuildEntries());
     }
-    return builder.storeRows(entries, input.maxRecordBytes());
+    return builder.storeRows(entries, input.maxRecordBytes()).addIndexes(team);
   }
 
   private static int getSparePageCount(int laneCount) {

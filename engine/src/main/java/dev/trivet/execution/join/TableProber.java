@@ -34,6 +34,7 @@ final class TableProber {
   private final int[] keyIndexes;
   private final @Nullable EntryMatcher entryMatcher;
   private final RowFinder finder;
+  private final @Nullable IndexProber indexProber;
   private int[] probeRows = new int[0];
   private int[] buildRows = new int[0];
 
@@ -63,6 +64,7 @@ final class TableProber {
     this.buildMatches = buildMatches;
     keyIndexes = spec.probeKeyIndexes;
     coder = new KeyCoder(spec, keyIndexes);
+    indexProber = table.indexes.isEmpty() ? null : new IndexProber(spec, table, context);
     entryMatcher =
         comparator != null && keyIndexes.length == 1 && table.summary.hasUniqueCodes()
             ? new EntryMatcher(spec, coder, finder, comparator)
@@ -78,6 +80,11 @@ final class TableProber {
     int rowCount = batch.rowCount();
     reserveRows(rowCount);
     Arrays.fill(matches, 0, type == JoinType.INNER ? 0 : rowCount, -1);
+    if (indexProber != null) {
+      enumerateIndexedPairs(batch, indexProber);
+      emitProbeRows(batch);
+      return;
+    }
     if (entryMatcher != null && batch.getColumn(keyIndexes[0]) instanceof DictionaryVector keys) {
       entryMatcher.findRanges(keys, rowCount, probeRows, buildRows);
       joinFirstPairs(batch, null);
@@ -126,11 +133,14 @@ final class TableProber {
    */
   void probePiece(Batch batch, boolean[] matched, boolean isLastPiece) {
     reserveRows(batch.rowCount());
-    long[] codes = findRanges(batch);
     for (int row = 0; row < batch.rowCount(); row++) {
       matches[row] = matched[row] ? 0 : -1;
     }
-    enumeratePairs(batch, codes);
+    if (indexProber == null) {
+      enumeratePairs(batch, findRanges(batch));
+    } else {
+      enumerateIndexedPairs(batch, indexProber);
+    }
     for (int row = 0; row < batch.rowCount(); row++) {
       matched[row] = matches[row] >= 0;
     }
@@ -172,6 +182,21 @@ final class TableProber {
       count += (starts[row] - ends[row]) >>> (Integer.SIZE - 1);
     }
     return count;
+  }
+
+  private void enumerateIndexedPairs(Batch batch, IndexProber prober) {
+    reserveRows(context.getBatchRowCount());
+    prober.listPairs(
+        batch,
+        coder.encode(batch),
+        new IndexProber.Output(
+            probeRows,
+            buildRows,
+            matches,
+            count -> {
+              emitCandidates(batch, count);
+              return downstream.needsInput();
+            }));
   }
 
   /** Like {@link #enumeratePairs}, for ranges whose rows all have the probe row's code. */

@@ -16,6 +16,8 @@ public final class CpuCosts {
   private static final double TRANSFER_NANOS_PER_BYTE = 1.5;
   private static final double INSERT_NANOS = 12;
   private static final double LOOKUP_NANOS = 4;
+  private static final double INDEX_BUILD_NANOS = 60;
+  private static final double INDEX_SEARCH_NANOS = 20;
   private static final double FILTER_TEST_NANOS = 3;
   private static final double COMPARISON_NANOS = 5;
   private static final double CACHE_MISS_NANOS = 16;
@@ -66,6 +68,14 @@ public final class CpuCosts {
   public static double getLookupNanos(double rowCount, int keyCount, double tableBytes) {
     return rowCount
         * (LOOKUP_NANOS + keyCount * COPY_NANOS_PER_VALUE + getCacheMissNanos(tableBytes));
+  }
+
+  public static double getIndexBuildNanos(double rowCount) {
+    return rowCount * INDEX_BUILD_NANOS;
+  }
+
+  public static double getIndexSearchNanos(double rowCount) {
+    return rowCount * INDEX_SEARCH_NANOS;
   }
 
   public static double getFilterTestNanos(double rowCount, double filterBytes) {

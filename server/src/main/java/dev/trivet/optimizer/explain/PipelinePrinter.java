@@ -9,6 +9,8 @@ import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinIndex;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.OperatorMetric;
 import dev.trivet.plan.OperatorStatistics;
@@ -157,11 +159,23 @@ final class PipelinePrinter {
     if (!join.residual().equals(Constant.TRUE)) {
       conditions.add(describeExpression(join.residual()));
     }
-    return ", %s%s, on %s"
+    return ", %s%s%s, on %s"
         .formatted(
             describeDistribution(join, perBucket),
             join.maxResidentBytes() == Join.NO_MEMORY_LIMIT ? "" : ", spilling",
+            join.indexes().stream()
+                .map(PipelinePrinter::describeIndex)
+                .collect(Collectors.joining()),
             conditions.isEmpty() ? "true" : String.join(", ", conditions));
+  }
+
+  private static String describeIndex(JoinIndex index) {
+    String kind = !index.bounds().isEmpty() ? "range" : index.keys().isEmpty() ? "filter" : "hash";
+    return Stream.<JoinIndex.Term>concat(index.keys().stream(), index.bounds().stream())
+        .flatMap(term -> Expressions.findColumns(term.build()).stream())
+        .distinct()
+        .map(PipelinePrinter::describeExpression)
+        .collect(Collectors.joining(", ", ", " + kind + " index (", ")"));
   }
 
   private List<String> printJoin(Join join, boolean perBucket) {

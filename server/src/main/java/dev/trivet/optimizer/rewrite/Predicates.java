@@ -83,7 +83,7 @@ public final class Predicates {
     for (Expression predicate : predicates) {
       for (Expression conjunct : Expressions.splitConjuncts(ConstantFolder.fold(predicate))) {
         for (Expression term :
-            conjunct instanceof Or or ? factorDisjunction(or) : List.of(conjunct)) {
+            conjunct instanceof Or or ? simplifyDisjunction(or) : List.of(conjunct)) {
           if (seen.add(term) || ExpressionProperties.isVolatile(term)) {
             conjuncts.add(term);
           }
@@ -130,6 +130,32 @@ public final class Predicates {
   /** A term of an OR is guarded by the terms before it, so it may move only if it cannot fail. */
   static boolean canEvaluateEarly(Expression term) {
     return !ExpressionProperties.canFail(term) && !ExpressionProperties.isVolatile(term);
+  }
+
+  /** As a predicate, {@code a = b OR (a IS NULL AND b IS NULL)} is a null-safe equality. */
+  private static List<Expression> simplifyDisjunction(Or disjunction) {
+    for (List<Expression> arms :
+        List.of(disjunction.arguments(), disjunction.arguments().reversed())) {
+      if (arms.size() == 2
+          && findEquality(arms.getFirst())
+              instanceof Equality(Expression left, Expression right, boolean _)
+          && Set.copyOf(Expressions.splitConjuncts(arms.getLast()))
+              .equals(
+                  Set.copyOf(
+                      List.of(
+                          createNullTest(removeWidening(left)),
+                          createNullTest(removeWidening(right)))))) {
+        return List.of(new Call("is_not_distinct_from", List.of(left, right), DataType.BOOLEAN));
+      }
+    }
+    return factorDisjunction(disjunction);
+  }
+
+  /** Removes the cast that a comparison of two types adds, and a test for NULL does not. */
+  private static Expression removeWidening(Expression operand) {
+    return operand instanceof Expression.Cast cast && !ExpressionProperties.canFail(cast)
+        ? cast.argument()
+        : operand;
   }
 
   private static List<Expression> factorDisjunction(Or disjunction) {

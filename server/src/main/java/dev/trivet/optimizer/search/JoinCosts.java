@@ -4,11 +4,10 @@ import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.cost.Cost;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
-import dev.trivet.optimizer.cost.ExpressionCosts;
 import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowSize;
-import dev.trivet.plan.Expression;
+import dev.trivet.plan.JoinIndex;
 import dev.trivet.plan.JoinType;
 import java.util.function.DoubleFunction;
 
@@ -50,7 +49,10 @@ final class JoinCosts {
       Locality locality) {
     CostModel model = context.model();
     Tasks tasks = probe.getTasks();
-    double totalBytes = build.size().getTableBytes();
+    IndexChoice indexChoice = problem.indexChoice();
+    double totalBytes =
+        build.size().getTableBytes()
+            + build.size().rowCount() * indexChoice.indexes().size() * JoinIndex.BYTES_PER_ROW;
     double tableBytes =
         switch (locality) {
           case REPLICATED -> totalBytes;
@@ -77,7 +79,12 @@ final class JoinCosts {
           build,
           locality == Locality.PER_BUCKET ? Locality.PER_TASK : locality);
     }
-    Work buildWork = build.getTasks().getCpuWork(CpuCosts.getBuildNanos(build.size(), tableBytes));
+    Work buildWork =
+        build
+            .getTasks()
+            .getCpuWork(
+                CpuCosts.getBuildNanos(build.size(), tableBytes)
+                    + indexChoice.getBuildNanos(build.size().rowCount()));
     double outputNanos = getOutputNanos(problem, probe.size(), build.size());
     DoubleFunction<Work> probeWork =
         passFraction ->
@@ -159,16 +166,12 @@ final class JoinCosts {
             : Math.max(
                 problem.outputSize().rowCount(),
                 probe.rowCount() * problem.matchFraction() * countTestedRows(problem, build));
-    long operationCount = 1;
-    for (Expression conjunct : problem.residual()) {
-      // Each pair's operands are gathered from both sides first.
-      operationCount += 2 + ExpressionCosts.countOperations(conjunct);
-    }
     // A join that keeps each probe row once passes the probe columns on without copying them.
     boolean keepsProbeRows =
         Math.abs(problem.outputSize().rowCount() - probe.rowCount()) < 0.01 * probe.rowCount();
     RowSize copied = keepsProbeRows ? build.withRowCount(probe.rowCount()) : problem.outputSize();
-    return CpuCosts.getExpressionNanos(pairCount, operationCount) + CpuCosts.getCopyNanos(copied);
+    return problem.indexChoice().getProbeNanos(problem, probe.rowCount(), pairCount)
+        + CpuCosts.getCopyNanos(copied);
   }
 
   /**
@@ -176,14 +179,7 @@ final class JoinCosts {
    * none.
    */
   private static double countTestedRows(JoinProblem problem, RowSize build) {
-    return problem.residual().isEmpty()
-        ? 1
-        : build.rowCount()
-            / problem
-                .estimator()
-                .countCombinations(
-                    problem.keys().stream().map(key -> key.build().definition()).toList(),
-                    problem.buildMask());
+    return problem.residual().isEmpty() ? 1 : build.rowCount() / problem.countBuildKeys();
   }
 
   /** Spilled partitions of both inputs are written during the join and read back after it. */

@@ -147,17 +147,20 @@ final class JoinPair {
       outputs = List.copyOf(PlanNodes.findColumns(PlanNodes.concat(outputs, filters)));
       outputSize = outputSize.withRowCount(Math.max(outputSize.rowCount(), left.size().rowCount()));
     }
-    return new JoinProblem(
-        swapped ? requireNonNull(PlanNodes.findSwappedType(type)) : type,
-        orientedKeys,
-        residual,
-        outputs,
-        dependentJoin == null ? null : dependentJoin.mark(),
-        outputSize,
-        matchFraction,
-        estimator,
-        (swapped ? right : left).mask(),
-        (swapped ? left : right).mask());
+    JoinProblem problem =
+        new JoinProblem(
+            swapped ? requireNonNull(PlanNodes.findSwappedType(type)) : type,
+            orientedKeys,
+            residual,
+            outputs,
+            dependentJoin == null ? null : dependentJoin.mark(),
+            outputSize,
+            matchFraction,
+            estimator,
+            (swapped ? right : left).mask(),
+            (swapped ? left : right).mask(),
+            IndexChoice.NONE);
+    return problem.withIndexChoice(IndexChoice.chooseIndexes(context, problem));
   }
 
   private void addClassKeys(JoinGraph graph) {

@@ -26,7 +26,8 @@ record JoinProblem(
     double matchFraction,
     JoinEstimator estimator,
     long probeMask,
-    long buildMask) {
+    long buildMask,
+    IndexChoice indexChoice) {
   /** One equality between the sides. */
   record Key(Operand probe, Operand build, boolean nullSafe, double matchFraction) {
     Operand getOperand(Side side) {
@@ -77,7 +78,29 @@ record JoinProblem(
         newMatchFraction,
         estimator,
         probeMask,
-        buildMask);
+        buildMask,
+        indexChoice);
+  }
+
+  JoinProblem withIndexChoice(IndexChoice choice) {
+    return new JoinProblem(
+        type,
+        keys,
+        residual,
+        outputs,
+        mark,
+        outputSize,
+        matchFraction,
+        estimator,
+        probeMask,
+        buildMask,
+        choice);
+  }
+
+  /** Returns the distinct combinations of the keys on the build side. */
+  double countBuildKeys() {
+    return estimator.countCombinations(
+        keys.stream().map(key -> key.build().definition()).toList(), buildMask);
   }
 
   /**

@@ -281,7 +281,8 @@ final class RuntimeFilterPlacer {
               join.outputs(),
               join.mark(),
               filters.getOrDefault(join.id(), List.of()),
-              join.maxResidentBytes());
+              join.maxResidentBytes(),
+              join.indexes());
       default -> node;
     };
   }
