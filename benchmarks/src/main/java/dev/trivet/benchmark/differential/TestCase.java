@@ -42,8 +42,8 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
           case 0 ->
               "replanning, replication, semi_join_reduction, late_lookups, partition_splitting, range_filters";
           case 1 ->
-              "replanning, cte_inlining, eager_aggregation, semi_join_reduction, deferred_joins";
-          case 2 -> "checkpoints, partition_reuse, range_filters";
+              "replanning, cte_inlining, eager_aggregation, semi_join_reduction, deferred_joins, join_indexes";
+          case 2 -> "checkpoints, partition_reuse, range_filters, join_indexes";
           case 3 -> settings.hashCode() % 2 == 0 ? "remote_lookups" : "remote_lookups, checkpoints";
           default -> "";
         };

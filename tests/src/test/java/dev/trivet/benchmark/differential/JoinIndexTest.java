@@ -6,6 +6,8 @@ import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.trivet.node.QueryMessages.RunFragment;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -23,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class JoinIndexTest {
   private static final int STATEMENT_COUNT = Integer.getInteger("statementCount", 150);
-  private static final String FORCE_INDEXES = "SET trivet.forced_optimizations = 'join_indexes'";
+  private static final String VICTIM = "worker-2";
+private static final String FORCE_INDEXES = "SET trivet.forced_optimizations = 'join_indexes'";
 
   /** Ranges may be empty or inverted. Each pair of columns ending in 1 and 2 has one type. */
   private static final String TABLE_TEMPLATE =
@@ -172,6 +175,18 @@ class JoinIndexTest {
   }
 
   @Test
+void indexedJoinSurvivesAKilledWorker() throws SQLException {
+String query = PAIRS + "LEFT JOIN b ON a.id = b.id OR a.d1 BETWEEN b.d1 AND b.d2";
+client.execute("SET trivet.disabled_optimizations = 'join_indexes'");
+List<String> expected = client.selectRows(query);
+AtomicBoolean isKilled = new AtomicBoolean();
+cluster.getNode(VICTIM).getTransport().setRequestInterceptor(request -> { if (request instanceof RunFragment && !isKilled.getAndSet(true)) { cluster.killNode(VICTIM); } });
+assertIndexedRows(query, expected);
+assertThat(isKilled).isTrue();
+cluster.startNode(VICTIM);
+cluster.waitUntilReady(); }
+
+@Test
   void rowListBecomesOneLookup() {
     String rows =
         IntStream.range(0, 20)
