@@ -45,7 +45,8 @@ final class SqlFileTest {
           new PlanShape(
               "balanced", "auto", "on", 0, 4, "partition_reuse, range_filters, deferred_joins"),
           new PlanShape("left_deep", "auto", "off", 1, 2, "join_indexes"),
-          new PlanShape("left_deep", "repartition", "on", 0, 5, "checkpoints, range_filters, join_indexes"),
+          new PlanShape(
+              "left_deep", "repartition", "on", 0, 5, "checkpoints, range_filters, join_indexes"),
           new PlanShape("right_deep", "auto", "on", 1, 1),
           new PlanShape("right_deep", "repartition", "off", 0, 8192),
           new PlanShape("segmented_by_memory", "auto", "off", 0, 3, "checkpoints"),

@@ -47,8 +47,13 @@ final class JoinGenerator {
                   rightSql,
                   expressions.generatePredicate(concatenate(left, right)));
     } else if (rowCount < MAX_ROW_COUNT && choices.decide(0.15)) {
-sql = Sql.of("%s\n" + type + "JOIN %s ON %s", left.sql(), rightSql, generateIndexedCondition(left, right));
-} else {
+      sql =
+          Sql.of(
+              "%s\n" + type + "JOIN %s ON %s",
+              left.sql(),
+              rightSql,
+              generateIndexedCondition(left, right));
+    } else {
       Attribute rightKey = pickKey(right.attributes(), MAX_ROW_COUNT / left.rowCount());
       rowCount = Math.max(right.rowCount(), left.rowCount() * rightKey.fanOut());
       Sql condition = generateCondition(left, right, rightKey);
@@ -64,9 +69,13 @@ sql = Sql.of("%s\n" + type + "JOIN %s ON %s", left.sql(), rightSql, generateInde
   }
 
   /** Compares {@code key} with a column of {@code scope}, often of another type. */
-  Sql generateEquality(List<Attribute> scope, Attribute key) { Sql other = generateComparableValue(scope, key); return Sql.of(choices.decide(0.1) ? "(%s IS NOT DISTINCT FROM %s)" : "%s = %s", other, key.toSql()); }
+  Sql generateEquality(List<Attribute> scope, Attribute key) {
+    Sql other = generateComparableValue(scope, key);
+    return Sql.of(
+        choices.decide(0.1) ? "(%s IS NOT DISTINCT FROM %s)" : "%s = %s", other, key.toSql());
+  }
 
-private Sql generateComparableValue(List<Attribute> scope, Attribute key) {
+  private Sql generateComparableValue(List<Attribute> scope, Attribute key) {
     List<Attribute> matches =
         scope.stream()
             .filter(
@@ -79,10 +88,8 @@ private Sql generateComparableValue(List<Attribute> scope, Attribute key) {
             .filter(other -> getUnqualifiedName(other).equals(getUnqualifiedName(key)))
             .toList();
     return matches.isEmpty() || choices.decide(0.07)
-            ? expressions.generateScalar(key.type(), scope, 1)
-            : choices
-                .pick(!namesakes.isEmpty() && choices.decide(0.5) ? namesakes : matches)
-                .toSql();
+        ? expressions.generateScalar(key.type(), scope, 1)
+        : choices.pick(!namesakes.isEmpty() && choices.decide(0.5) ? namesakes : matches).toSql();
   }
 
   /** Prefers integers. Without a column within {@code maxFanOut}, takes the most selective. */
@@ -109,27 +116,38 @@ private Sql generateComparableValue(List<Attribute> scope, Attribute key) {
     if (choices.decide(0.2)) {
       terms.add(expressions.generatePredicate(concatenate(left, right)));
     }
-    if (choices.decide(0.1)) { terms.add(generateIndexedCondition(left, right)); }
-return Sql.of("ON %s", Sql.joinDroppable(" AND ", terms));
+    if (choices.decide(0.1)) {
+      terms.add(generateIndexedCondition(left, right));
+    }
+    return Sql.of("ON %s", Sql.joinDroppable(" AND ", terms));
   }
 
-/** Returns a range, a band, an overlap or a disjunction. */
-private Sql generateIndexedCondition(Relation left, Relation right) {
-List<Relation> sides = choices.decide(0.5) ? List.of(left, right) : List.of(right, left);
-List<Attribute> scope = sides.getFirst().attributes();
-List<Attribute> otherScope = sides.getLast().attributes();
-Attribute key = pickKey(scope, Double.MAX_VALUE);
-Sql value = key.toSql();
-Sql lower = generateComparableValue(otherScope, key);
-Sql upper = generateComparableValue(otherScope, key);
-List<Sql> conditions = new ArrayList<>(List.of(
-Sql.of("(%s BETWEEN %s AND %s)", value, lower, upper),
-Sql.of("(%s >= %s AND (%s < %s OR %s IS NULL))", value, lower, value, upper, upper),
-Sql.of("(%s < %s AND %s < %s)", value, upper, lower, generateComparableValue(scope, key)),
-Sql.of("(%s = %s OR (%s IS NULL AND %s IS NULL))", value, lower, value, lower),
-Sql.of("(%s = %s OR %s)", value, lower, generateEquality(otherScope, pickKey(scope, Double.MAX_VALUE)))));
-if (key.type().isSmallNumber()) { conditions.add(Sql.of("(abs(%s - %s) <= 2)", value, lower)); }
-return choices.pick(conditions); }
+  /** Returns a range, a band, an overlap or a disjunction. */
+  private Sql generateIndexedCondition(Relation left, Relation right) {
+    List<Relation> sides = choices.decide(0.5) ? List.of(left, right) : List.of(right, left);
+    List<Attribute> scope = sides.getFirst().attributes();
+    List<Attribute> otherScope = sides.getLast().attributes();
+    Attribute key = pickKey(scope, Double.MAX_VALUE);
+    Sql value = key.toSql();
+    Sql lower = generateComparableValue(otherScope, key);
+    Sql upper = generateComparableValue(otherScope, key);
+    List<Sql> conditions =
+        new ArrayList<>(
+            List.of(
+                Sql.of("(%s BETWEEN %s AND %s)", value, lower, upper),
+                Sql.of("(%s >= %s AND (%s < %s OR %s IS NULL))", value, lower, value, upper, upper),
+                Sql.of(
+                    "(%s < %s AND %s < %s)",
+                    value, upper, lower, generateComparableValue(scope, key)),
+                Sql.of("(%s = %s OR (%s IS NULL AND %s IS NULL))", value, lower, value, lower),
+                Sql.of(
+                    "(%s = %s OR %s)",
+                    value, lower, generateEquality(otherScope, pickKey(scope, Double.MAX_VALUE)))));
+    if (key.type().isSmallNumber()) {
+      conditions.add(Sql.of("(abs(%s - %s) <= 2)", value, lower));
+    }
+    return choices.pick(conditions);
+  }
 
   private static boolean hasColumn(Relation relation, Attribute namesake) {
     return relation.attributes().stream()

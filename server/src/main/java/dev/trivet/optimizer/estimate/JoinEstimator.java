@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -244,6 +245,11 @@ public final class JoinEstimator {
    * two inputs may pass nearly all of them. Too low an estimate costs more than too high a one.
    */
   private double estimateConditionFactor(JoinGraph.Condition condition) {
+    Double keylessFraction =
+        new KeylessJoins(graph, selectivity).estimateCondition(condition, graph.conditions());
+    if (keylessFraction != null) {
+      return keylessFraction;
+    }
     boolean isKey = condition.operands() != null && Long.bitCount(condition.mask()) > 1;
     double fraction =
         isKey
@@ -350,7 +356,10 @@ public final class JoinEstimator {
     double countPerRow = input.rowCount();
     double coveredFraction = 1;
     for (JoinGraph.Condition condition : join.conditions()) {
-      countPerRow *= selectivity.estimate(condition.predicate());
+      countPerRow *=
+          Objects.requireNonNullElseGet(
+              new KeylessJoins(graph, selectivity).estimateCondition(condition, join.conditions()),
+              () -> selectivity.estimate(condition.predicate()));
       Predicates.Equality key = condition.findKey(join.requiredMask(), 1L << index);
       if (key != null) {
         keys.add(key);

@@ -40,7 +40,8 @@ public final class PlanTraversal {
               join.outputs(),
               join.mark(),
               join.runtimeFilters(),
-              join.maxResidentBytes());
+              join.maxResidentBytes(),
+              join.indexes());
     };
   }
 

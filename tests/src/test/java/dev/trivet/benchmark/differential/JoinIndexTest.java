@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
+import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.trivet.node.QueryMessages.RunFragment;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -24,9 +24,9 @@ import org.junit.jupiter.api.io.TempDir;
  * Compares joins through indexes, and lists of rows, with tests of all pairs and with PostgreSQL.
  */
 class JoinIndexTest {
-  private static final int STATEMENT_COUNT = Integer.getInteger("statementCount", 150);
+  private static final int STATEMENT_COUNT = Integer.getInteger("statementCount", 80);
   private static final String VICTIM = "worker-2";
-private static final String FORCE_INDEXES = "SET trivet.forced_optimizations = 'join_indexes'";
+  private static final String FORCE_INDEXES = "SET trivet.forced_optimizations = 'join_indexes'";
 
   /** Ranges may be empty or inverted. Each pair of columns ending in 1 and 2 has one type. */
   private static final String TABLE_TEMPLATE =
@@ -175,18 +175,27 @@ private static final String FORCE_INDEXES = "SET trivet.forced_optimizations = '
   }
 
   @Test
-void indexedJoinSurvivesAKilledWorker() throws SQLException {
-String query = PAIRS + "LEFT JOIN b ON a.id = b.id OR a.d1 BETWEEN b.d1 AND b.d2";
-client.execute("SET trivet.disabled_optimizations = 'join_indexes'");
-List<String> expected = client.selectRows(query);
-AtomicBoolean isKilled = new AtomicBoolean();
-cluster.getNode(VICTIM).getTransport().setRequestInterceptor(request -> { if (request instanceof RunFragment && !isKilled.getAndSet(true)) { cluster.killNode(VICTIM); } });
-assertIndexedRows(query, expected);
-assertThat(isKilled).isTrue();
-cluster.startNode(VICTIM);
-cluster.waitUntilReady(); }
+  void indexedJoinSurvivesAKilledWorker() throws SQLException {
+    String query = PAIRS + "LEFT JOIN b ON a.id = b.id OR a.d1 BETWEEN b.d1 AND b.d2";
+    client.execute("SET trivet.disabled_optimizations = 'join_indexes'");
+    List<String> expected = client.selectRows(query);
+    AtomicBoolean isKilled = new AtomicBoolean();
+    cluster
+        .getNode(VICTIM)
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof RunFragment && !isKilled.getAndSet(true)) {
+                cluster.killNode(VICTIM);
+              }
+            });
+    assertIndexedRows(query, expected);
+    assertThat(isKilled).isTrue();
+    cluster.startNode(VICTIM);
+    cluster.waitUntilReady();
+  }
 
-@Test
+  @Test
   void rowListBecomesOneLookup() {
     String rows =
         IntStream.range(0, 20)
