@@ -280,7 +280,8 @@ final class PlanBuilder {
         problem.outputs(),
         problem.mark(),
         List.of(),
-        step.maxResidentBytes());
+        step.maxResidentBytes(),
+        problem.indexChoice().indexes());
   }
 
   /** Returns the row count at which planning again costs less than replicating the rest. */
