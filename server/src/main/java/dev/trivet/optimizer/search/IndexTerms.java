@@ -8,7 +8,6 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinIndex;
 import dev.trivet.plan.JoinIndex.Bound;
-import dev.trivet.plan.JoinIndex.Key;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,7 +16,7 @@ final class IndexTerms {
   private final JoinProblem problem;
   private final List<Expression> probeFilters = new ArrayList<>();
   private final List<Expression> buildFilters = new ArrayList<>();
-  private final List<Key> keys = new ArrayList<>();
+  private final List<JoinIndex.Key> keys = new ArrayList<>();
   private final List<Bound> bounds = new ArrayList<>();
 
   private IndexTerms(JoinProblem problem) {
@@ -44,9 +43,9 @@ final class IndexTerms {
       buildFilters.add(conjunct);
     } else if (equality != null) {
       if (areOperands(equality.left(), equality.right())) {
-        keys.add(new Key(equality.left(), equality.right(), equality.nullSafe()));
+        keys.add(new JoinIndex.Key(equality.left(), equality.right(), equality.nullSafe()));
       } else if (areOperands(equality.right(), equality.left())) {
-        keys.add(new Key(equality.right(), equality.left(), equality.nullSafe()));
+        keys.add(new JoinIndex.Key(equality.right(), equality.left(), equality.nullSafe()));
       }
     } else {
       Inequality.findImplied(conjunct).forEach(this::addBound);
