@@ -53,6 +53,7 @@ public final class MembershipAgent implements AutoCloseable {
   private final Map<Long, NodeAddress> addressesByIncarnation = new ConcurrentHashMap<>();
   private final PeriodicTask heartbeats;
   private final CarrierWatchdog watchdog;
+  private final SlowdownMonitor slowdownMonitor;
   private final List<DiskWatchdog> diskWatchdogs;
   private final AtomicInteger quietIntervalCount = new AtomicInteger();
   private long sequence;
@@ -109,11 +110,13 @@ public final class MembershipAgent implements AutoCloseable {
     transport.addDisconnectListener(this::acceptDisconnect);
     heartbeats.start();
     diskGuard.startChecks(this::triggerHeartbeats);
+    slowdownMonitor = new SlowdownMonitor(rateService, this::triggerHeartbeats);
   }
 
   @Override
   public void close() {
     closed = true;
+    slowdownMonitor.close();
     heartbeats.close();
     // After a crash the transport is already closed, so these calls fail.
     Futures.awaitQuietly(

@@ -86,7 +86,7 @@ public final class NodeMessages {
    */
   @MessageId("node.probe_rates")
   public record ProbeRates(boolean cpu, boolean disks, @Nullable String linkPeerId)
-      implements Request<Void> {}
+      implements Request<NodeRates> {}
 
   /** The catalog leader's verdict on whether a worker has every section that it should. */
   @MessageId("node.set_caught_up")

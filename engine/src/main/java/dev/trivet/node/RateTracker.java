@@ -2,10 +2,13 @@ package dev.trivet.node;
 
 import dev.trivet.io.Usage;
 import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.control.NodeResource;
 import dev.trivet.io.cpu.CpuMeter;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.RecentMedian;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -24,6 +27,9 @@ final class RateTracker {
   /** Lanes that are runnable for less of an interval could have obtained more CPU than they did. */
   private static final double MIN_SATURATION = 0.75;
 
+  private static final double MAX_SLOWED_FRACTION = 0.6;
+
+  private final NodeRates calibrated;
   private final List<Disk> disks;
   private final TransferRate link;
   private final CpuRate cpu;
@@ -33,13 +39,19 @@ final class RateTracker {
       List<Disk> disks,
       Supplier<Usage> linkMeter,
       Supplier<CpuMeter.Reading> cpuMeter) {
+    this.calibrated = calibrated;
     this.disks = disks;
     link = new TransferRate(linkMeter, calibrated.linkBytesPerSecond());
     cpu = new CpuRate(cpuMeter, calibrated.coreCount());
   }
 
   synchronized NodeRates updateRates() {
-    return NodeRates.ofDisks(disks, link.updateRate(), cpu.updateRate());
+    return createRates(cpu.updateRate());
+  }
+
+  /** Cheaper than {@link #updateRates}, because it takes no CPU sample. */
+  synchronized Set<NodeResource> findSlowedResources() {
+    return createRates(cpu.coreCount.getValue()).slowedResources();
   }
 
   synchronized void setLinkRate(double bytesPerSecond) {
@@ -48,6 +60,14 @@ final class RateTracker {
 
   synchronized void setCoreCount(double coreCount) {
     cpu.reset(coreCount);
+  }
+
+  private NodeRates createRates(double coreCount) {
+    NodeRates rates = NodeRates.ofDisks(disks, link.updateRate(), coreCount);
+    Set<NodeResource> slowed = EnumSet.allOf(NodeResource.class);
+    slowed.removeIf(
+        resource -> rates.getRate(resource) >= MAX_SLOWED_FRACTION * calibrated.getRate(resource));
+    return rates.withSlowedResources(slowed);
   }
 
   /** Bytes over busy time. */

@@ -264,6 +264,9 @@ public final class Storage implements AutoCloseable {
       } finally {
         appendPermits.releasePermit(call.request().writerId());
       }
+    } else {
+      // Ends the wait of a writer whose rows are queued for a slow link or disk.
+      staging.checkNotClosed(call.request().loadId());
     }
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }

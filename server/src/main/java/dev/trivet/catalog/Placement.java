@@ -157,6 +157,24 @@ public record Placement(
     return separated.size() == chosen.size() ? separated : chosen;
   }
 
+  /**
+   * Like {@link #chooseReplicas(int, List, Collection)}, and also replaces the {@code avoided}
+   * workers, unless that leaves too few replicas or puts both on one host.
+   */
+  public List<String> chooseReplicas(
+      int bucket, List<String> preferred, Collection<String> excluded, Collection<String> avoided) {
+    List<String> chosen = chooseReplicas(bucket, preferred, excluded);
+    if (chosen.stream().noneMatch(avoided::contains)) {
+      return chosen;
+    }
+    Set<String> unusedIds = new HashSet<>(excluded);
+    unusedIds.addAll(avoided);
+    List<String> substituted = chooseReplicas(bucket, preferred, unusedIds);
+    boolean isLessSafe =
+        substituted.size() < chosen.size() || (isOnOneHost(substituted) && !isOnOneHost(chosen));
+    return isLessSafe ? chosen : substituted;
+  }
+
   private int findIndex(String nodeId) {
     return Collections.binarySearch(nodes, new Node(nodeId, "", 0), NODE_ORDER);
   }

@@ -64,6 +64,10 @@ final class Metrics {
   private void addWorkerMetrics(List<WorkerSample> workers) {
     Gauge up = addGauge("worker_up", "1 if the worker can run queries.", "node");
     workers.forEach(worker -> up.labelValues(worker.nodeId()).set(worker.up() ? 1 : 0));
+    Gauge degraded =
+        addGauge(
+            "worker_degraded", "1 if the worker has become far slower than its peers.", "node");
+    workers.forEach(worker -> degraded.labelValues(worker.nodeId()).set(worker.degraded() ? 1 : 0));
     addWorkerCounter(workers, "cpu_seconds", "CPU time.", Counters::cpuSeconds);
     addWorkerCounter(workers, "sent_bytes", "Data sent.", totals -> totals.sent().bytes());
     addWorkerCounter(

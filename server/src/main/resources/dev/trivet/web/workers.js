@@ -30,7 +30,8 @@ const isOutlier = (load, median) => load > median + 0.4 || load > 4 * median + 0
 /** A stalled worker can still send heartbeats, and must not look idle. */
 function describeFault(sample) {
   if (!sample.up) return "down";
-  return sample.counters ? null : "no reply";
+  if (!sample.counters) return "no reply";
+  return sample.degraded ? "degraded" : null;
 }
 
 function renderHeatMap(resource, samples) {

@@ -32,6 +32,7 @@ class WebTest extends SqlClientTestBase {
     client.assertError("SELECT 1 / 0", "22012");
     assertThat(sendRequest("GET", "/metrics", getAdminCredentials()).body())
         .contains("trivet_worker_up{node=\"worker-2\"} 1.0", "jvm_memory_used_bytes")
+        .contains("trivet_worker_degraded{node=\"worker-2\"} 0.0")
         .containsPattern("trivet_queries_total\\{state=\"failed\"} [1-9]")
         .contains("trivet_worker_disk_bytes_total{node=\"worker-0\"}");
   }

@@ -194,7 +194,10 @@ public final class InProcessCluster implements AutoCloseable {
     if (config.coordinatorOptions() == null) {
       workers.put(
           nodeId,
-          Worker.start(config, getNominalRates(config), root -> readFileSystemId.apply(root)));
+          Worker.start(
+              config,
+              options.measuresRates() ? null : getNominalRates(config),
+              root -> readFileSystemId.apply(root)));
     } else {
       coordinators.put(nodeId, Coordinator.start(config));
     }

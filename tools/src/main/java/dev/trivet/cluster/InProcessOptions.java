@@ -10,6 +10,7 @@ import java.util.List;
  * The shape of an {@link InProcessCluster}.
  *
  * @param diskCounts one element for each worker
+ * @param measuresRates whether workers measure their rates, and do not report the nominal ones
  */
 public record InProcessOptions(
     int coordinatorCount,
@@ -17,7 +18,8 @@ public record InProcessOptions(
     int laneCount,
     long memoryBytes,
     Throttles throttles,
-    Timing timing) {
+    Timing timing,
+    boolean measuresRates) {
   /** Starts and repairs at once, but gives a silent node as long as production does. */
   public static final Timing QUICK_START =
       new Timing(
@@ -39,35 +41,48 @@ public record InProcessOptions(
   /** Returns one coordinator and unthrottled workers, each with one disk, one lane and 48 MB. */
   public static InProcessOptions ofWorkers(int workerCount) {
     return new InProcessOptions(
-        1, Collections.nCopies(workerCount, 1), 1, 48_000_000, Throttles.NONE, QUICK_START);
+        1, Collections.nCopies(workerCount, 1), 1, 48_000_000, Throttles.NONE, QUICK_START, false);
   }
 
   public InProcessOptions withCoordinatorCount(int count) {
-    return new InProcessOptions(count, diskCounts, laneCount, memoryBytes, throttles, timing);
+    return new InProcessOptions(
+        count, diskCounts, laneCount, memoryBytes, throttles, timing, measuresRates);
   }
 
   /** Returns these options with one worker for each of {@code counts}. */
   public InProcessOptions withDiskCounts(Integer... counts) {
     return new InProcessOptions(
-        coordinatorCount, List.of(counts), laneCount, memoryBytes, throttles, timing);
+        coordinatorCount,
+        List.of(counts),
+        laneCount,
+        memoryBytes,
+        throttles,
+        timing,
+        measuresRates);
   }
 
   public InProcessOptions withLaneCount(int count) {
     return new InProcessOptions(
-        coordinatorCount, diskCounts, count, memoryBytes, throttles, timing);
+        coordinatorCount, diskCounts, count, memoryBytes, throttles, timing, measuresRates);
   }
 
   public InProcessOptions withMemoryBytes(long bytes) {
-    return new InProcessOptions(coordinatorCount, diskCounts, laneCount, bytes, throttles, timing);
+    return new InProcessOptions(
+        coordinatorCount, diskCounts, laneCount, bytes, throttles, timing, measuresRates);
   }
 
   public InProcessOptions withThrottles(Throttles newThrottles) {
     return new InProcessOptions(
-        coordinatorCount, diskCounts, laneCount, memoryBytes, newThrottles, timing);
+        coordinatorCount, diskCounts, laneCount, memoryBytes, newThrottles, timing, measuresRates);
+  }
+
+  public InProcessOptions withMeasuredRates() {
+    return new InProcessOptions(
+        coordinatorCount, diskCounts, laneCount, memoryBytes, throttles, timing, true);
   }
 
   public InProcessOptions withTiming(Timing newTiming) {
     return new InProcessOptions(
-        coordinatorCount, diskCounts, laneCount, memoryBytes, throttles, newTiming);
+        coordinatorCount, diskCounts, laneCount, memoryBytes, throttles, newTiming, measuresRates);
   }
 }

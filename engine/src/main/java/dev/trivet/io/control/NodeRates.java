@@ -2,6 +2,7 @@ package dev.trivet.io.control;
 
 import dev.trivet.io.disk.Disk;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a node's resources delivered when {@link RateCalibrator} used them.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param diskSeekSeconds the mean extra time of a disk request that does not continue the last one
  * @param pageCacheSpeedup how many times faster than the disks the page cache has made recent reads
  * @param bufferCache what the buffer cache has saved recent scans
+ * @param slowedResources those that deliver far less than when the node was calibrated
  */
 public record NodeRates(
     List<Double> diskBytesPerSecond,
@@ -19,10 +21,11 @@ public record NodeRates(
     double coreCount,
     double diskSeekSeconds,
     double pageCacheSpeedup,
-    CacheRatios bufferCache) {
+    CacheRatios bufferCache,
+    Set<NodeResource> slowedResources) {
   /** Describes a node whose disks have no seek time and no page cache. */
   public NodeRates(List<Double> diskBytesPerSecond, double linkBytesPerSecond, double coreCount) {
-    this(diskBytesPerSecond, linkBytesPerSecond, coreCount, 0, 1, CacheRatios.NONE);
+    this(diskBytesPerSecond, linkBytesPerSecond, coreCount, 0, 1, CacheRatios.NONE, Set.of());
   }
 
   /** Describes a node with the current rates of {@code disks}. */
@@ -33,7 +36,8 @@ public record NodeRates(
         coreCount,
         disks.stream().mapToDouble(disk -> disk.getRates().seekSeconds()).average().orElse(0),
         disks.stream().mapToDouble(Disk::getPageCacheSpeedup).min().orElse(1),
-        CacheRatios.NONE);
+        CacheRatios.NONE,
+        Set.of());
   }
 
   public NodeRates withCoreCount(double newCoreCount) {
@@ -43,7 +47,8 @@ public record NodeRates(
         newCoreCount,
         diskSeekSeconds,
         pageCacheSpeedup,
-        bufferCache);
+        bufferCache,
+        slowedResources);
   }
 
   public NodeRates withBufferCache(CacheRatios ratios) {
@@ -53,7 +58,28 @@ public record NodeRates(
         coreCount,
         diskSeekSeconds,
         pageCacheSpeedup,
-        ratios);
+        ratios,
+        slowedResources);
+  }
+
+  public NodeRates withSlowedResources(Set<NodeResource> resources) {
+    return new NodeRates(
+        diskBytesPerSecond,
+        linkBytesPerSecond,
+        coreCount,
+        diskSeekSeconds,
+        pageCacheSpeedup,
+        bufferCache,
+        resources);
+  }
+
+  /** Returns bytes per second, for the disks those of the slowest one, or {@link #coreCount}. */
+  public double getRate(NodeResource resource) {
+    return switch (resource) {
+      case DISK -> diskBytesPerSecond.stream().min(Double::compare).orElse(0.0);
+      case LINK -> linkBytesPerSecond;
+      case CPU -> coreCount;
+    };
   }
 
   /** Returns the bytes that one disk could read in the time of a seek. */

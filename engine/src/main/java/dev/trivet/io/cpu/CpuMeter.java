@@ -71,9 +71,22 @@ public final class CpuMeter {
     }
   }
 
-  /** The file has the nanoseconds on a core, those in a run queue, and a count. */
+  /** Returns for how long the current platform thread has waited for a core; 0 if unknown. */
+  static long readRunQueueNanos() {
+    try {
+      return Long.parseLong(readStatistics(CURRENT_THREAD.resolve("schedstat"))[1]);
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
   private static long readRunnableNanos(Path file) throws IOException {
-    String[] fields = Files.readString(file).split(" ", 3);
+    String[] fields = readStatistics(file);
     return Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+  }
+
+  /** The file has the nanoseconds on a core, those in a run queue, and a count. */
+  private static String[] readStatistics(Path file) throws IOException {
+    return Files.readString(file).split(" ", 3);
   }
 }

@@ -50,11 +50,16 @@ public final class StagingArea {
         .forEach(disk -> DiskSet.runCleanup(() -> disk.deleteDirectory(StagedLoad.DIRECTORY)));
   }
 
-  /** Returns a load, which is empty at first. Throws if it was closed recently. */
-  public synchronized StagedLoad openLoad(long loadId) {
+  /** Throws if the load was closed recently. */
+  public synchronized void checkNotClosed(long loadId) {
     if (closedLoadIds.contains(loadId)) {
       throw StagedLoad.createClosedError(loadId);
     }
+  }
+
+  /** Returns a load, which is empty at first. Throws if it was closed recently. */
+  public synchronized StagedLoad openLoad(long loadId) {
+    checkNotClosed(loadId);
     return loads.computeIfAbsent(
         loadId, _ -> new StagedLoad(loadId, disks, account, this::addStagedBytes));
   }

@@ -7,6 +7,7 @@ import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.CompactionBarrier;
 import dev.trivet.coordinator.transaction.LoadReplicas;
 import dev.trivet.coordinator.transaction.Transactions;
@@ -20,6 +21,7 @@ import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableVersion;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -209,8 +211,10 @@ record LoadMerger(
       replicas.compactRows(
           source,
           membership.getUpWorkers().stream()
-              .mapToDouble(MoveThrottle::getBytesPerSecond)
-              .min()
+              .min(
+                  Comparator.comparing(WorkerStatus::isDegraded)
+                      .thenComparingDouble(MoveThrottle::getBytesPerSecond))
+              .map(MoveThrottle::getBytesPerSecond)
               .orElseThrow());
     }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,6 +37,8 @@ final class RepairPlan {
   private final ClusterInventory inventory;
   private final CopyPlan copies;
   private final Set<String> laggingNodeIds = new HashSet<>();
+  private final Set<String> moveTargetIds = new HashSet<>();
+  private final Set<String> degradedIds;
   private final HostSeparation separation;
   private final List<SectionRepair> substituteRepairs = new ArrayList<>();
   private final List<SectionRepair> balancingMoves = new ArrayList<>();
@@ -51,9 +54,11 @@ final class RepairPlan {
       Placement placement,
       ClusterInventory inventory,
       Set<String> unwritableIds,
+      Set<String> degradedIds,
       MoveThrottle throttle,
       MoveSpace space) {
     this.load = load;
+    this.degradedIds = degradedIds;
     this.replicaMap = replicaMap;
     this.throttle = throttle;
     this.space = space;
@@ -78,14 +83,16 @@ final class RepairPlan {
   }
 
   /**
-   * Returns the plans by load id, without new copies on {@code unwritableIds}. A worker's space
-   * goes to its own buckets before those for which it is a substitute. Moves for balance wait while
-   * any repair has a source and a target, because they would take its space and its bandwidth.
+   * Returns the plans by load id, without new copies on {@code unwritableIds}, and with {@code
+   * degradedIds} as the last choice of target and source. A worker's space goes to its own buckets
+   * before those for which it is a substitute. Moves for balance wait while any repair has a source
+   * and a target, because they would take its space and its bandwidth.
    */
   static Map<Long, RepairPlan> planLoads(
       CatalogSnapshot snapshot,
       ClusterInventory inventory,
       Set<String> unwritableIds,
+      Set<String> degradedIds,
       MoveThrottle throttle,
       MoveSpace space) {
     Map<Long, RepairPlan> plans = new LinkedHashMap<>();
@@ -99,6 +106,7 @@ final class RepairPlan {
               snapshot.getPlacement(),
               inventory,
               unwritableIds,
+              degradedIds,
               throttle,
               space));
     }
@@ -121,10 +129,18 @@ final class RepairPlan {
 
   /**
    * Returns the workers that lack a section which the catalog or the placement gives them, unless
-   * its move waits for space.
+   * its move waits for space. For {@code bypassedIds}, a section with two copies elsewhere does not
+   * count.
    */
-  Set<String> getLaggingNodeIds() {
-    return laggingNodeIds;
+  Set<String> getLaggingNodeIds(Set<String> bypassedIds) {
+    return Stream.concat(
+            laggingNodeIds.stream(), moveTargetIds.stream().filter(id -> !bypassedIds.contains(id)))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns whether {@code nodeId} lacks a section that has two copies elsewhere. */
+  boolean awaitsMoveTo(String nodeId) {
+    return moveTargetIds.contains(nodeId);
   }
 
   /** Returns whether nothing is to do, now or later. No map may go on naming a retired worker. */
@@ -178,7 +194,12 @@ final class RepairPlan {
         .filter(placement::isMember)
         .forEach(keptIds::add);
     excluded.removeAll(keptIds);
-    List<String> chosen = placement.chooseReplicas(bucket, preferred, excluded);
+    List<String> chosen =
+        placement.chooseReplicas(
+            bucket,
+            preferred,
+            excluded,
+            degradedIds.stream().filter(id -> !holders.contains(id)).toList());
     // The repair of a lost copy may take all space, and so may the separation of two copies on one
     // host.
     boolean isRepair =
@@ -191,7 +212,7 @@ final class RepairPlan {
       balancingMoves.add(new SectionRepair(bucket, holders, chosen));
       return;
     }
-    addLaggingNodes(bucket, holders);
+    laggingNodeIds.addAll(findLackingNodes(bucket, holders));
     if (chosen.size() < placement.getReplicaCount()
         || (holders.isEmpty() && !inventory.hasDamagedCopy(load.loadId(), bucket))) {
       return;
@@ -219,19 +240,20 @@ final class RepairPlan {
     }
   }
 
-  private void addLaggingNodes(int bucket, List<String> holders) {
-    Stream.concat(placement.getReplicas(bucket).stream(), currentReplicas.get(bucket).stream())
+  private List<String> findLackingNodes(int bucket, List<String> holders) {
+    return Stream.concat(
+            placement.getReplicas(bucket).stream(), currentReplicas.get(bucket).stream())
         .filter(nodeId -> !holders.contains(nodeId))
-        .forEach(laggingNodeIds::add);
+        .toList();
   }
 
   /** A move that is held or lacks space is not deferred, which would delay the load's deletions. */
   private void planMove(SectionRepair move, boolean isHeld) {
     List<String> targets = listTargets(move.holders, move.chosen);
     if (space.isCopying(load.loadId(), move.bucket)) {
-      addLaggingNodes(move.bucket, move.holders);
+      moveTargetIds.addAll(findLackingNodes(move.bucket, move.holders));
     } else if (space.hasSpace(targets, space.getSectionBytes(load.loadId(), move.bucket))) {
-      addLaggingNodes(move.bucket, move.holders);
+      moveTargetIds.addAll(findLackingNodes(move.bucket, move.holders));
       if (move.chosen.size() >= placement.getReplicaCount() && (targets.isEmpty() || !isHeld)) {
         planCopies(move.bucket, move.holders, move.chosen);
       }
@@ -256,7 +278,12 @@ final class RepairPlan {
   private void planCopies(int bucket, List<String> holders, List<String> chosen) {
     List<String> targets = listTargets(holders, chosen);
     // A worker that gives the bucket up is the first source, since queries no longer scan it there.
-    List<String> sources = holders.stream().sorted(Comparator.comparing(chosen::contains)).toList();
+    List<String> sources =
+        holders.stream()
+            .sorted(
+                Comparator.<String, Boolean>comparing(degradedIds::contains)
+                    .thenComparing(chosen::contains))
+            .toList();
     boolean isMove =
         holders.size() >= placement.getReplicaCount()
             && !(separation.isOnOneHost(currentReplicas.get(bucket))

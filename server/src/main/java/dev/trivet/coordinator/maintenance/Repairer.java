@@ -76,6 +76,9 @@ final class Repairer {
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
   private final Map<String, Long> unwritableSinceNanos = new ConcurrentHashMap<>();
 
+  /** The workers that are degraded, or still get back the sections that went to substitutes. */
+  private final Set<String> bypassedIds = new HashSet<>();
+
   /** By load id, the time before which no failed reconstruction is repeated. */
   private final Map<Long, Long> retryNanosByLoad = new ConcurrentHashMap<>();
 
@@ -165,18 +168,31 @@ final class Repairer {
     List<Repair> repairs = new ArrayList<>();
     Set<Long> loadIds = new HashSet<>();
     Set<String> laggingIds = new HashSet<>();
+
+    Set<String> degradedIds =
+        workers.stream()
+            .filter(WorkerStatus::isDegraded)
+            .map(WorkerStatus::getNodeId)
+            .collect(Collectors.toSet());
     Map<Long, RepairPlan> plans =
-        RepairPlan.planLoads(snapshot, inventory, unwritableSinceNanos.keySet(), throttle, space);
+        RepairPlan.planLoads(
+            snapshot, inventory, unwritableSinceNanos.keySet(), degradedIds, throttle, space);
+    bypassedIds.removeIf(
+        nodeId ->
+            !inventory.getNodeIds().contains(nodeId)
+                || plans.values().stream().noneMatch(plan -> plan.awaitsMoveTo(nodeId)));
+    bypassedIds.addAll(degradedIds);
     for (Table table : snapshot.getTables()) {
       for (StoredLoad load : table.streamStoredLoads().toList()) {
         RepairPlan plan = Objects.requireNonNull(plans.get(load.loadId()));
-        laggingIds.addAll(plan.getLaggingNodeIds());
+        laggingIds.addAll(plan.getLaggingNodeIds(bypassedIds));
         if (!plan.isEmpty()) {
           loadIds.add(load.loadId());
           repairs.add(new Repair(plan.getCopies(), () -> confirmMove(round, table, load, plan)));
         }
       }
     }
+
     for (PinnedRepairPlan plan :
         pinned.planRepairs(snapshot, inventory, unwritableSinceNanos.keySet(), space)) {
       laggingIds.addAll(plan.getLaggingNodeIds());

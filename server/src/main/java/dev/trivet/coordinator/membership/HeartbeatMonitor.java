@@ -3,6 +3,7 @@ package dev.trivet.coordinator.membership;
 import dev.trivet.coordinator.membership.WorkerEntry.Phase;
 import dev.trivet.io.Futures;
 import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.control.NodeResource;
 import dev.trivet.io.network.CongestionTimeout;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeConfig;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,6 +54,8 @@ final class HeartbeatMonitor implements Membership {
   private final Runnable onChange;
   private final Map<String, WorkerEntry> workers = new TreeMap<>();
   private final List<Consumer<WorkerStatus>> failureListeners = new CopyOnWriteArrayList<>();
+  private final Set<Consumer<WorkerStatus>> degradationListeners = ConcurrentHashMap.newKeySet();
+  private final DegradationDetector degradationDetector;
 
   private final Duration failureTimeout;
   private final AtomicLong declaredFailureCount = new AtomicLong();
@@ -85,6 +89,12 @@ final class HeartbeatMonitor implements Membership {
     failureTimeout = timing.failureTimeout();
     timeoutTicks = timing.failureTimeout().dividedBy(timing.heartbeatInterval());
     silenceTimeout = new CongestionTimeout(timeoutTicks);
+    degradationDetector =
+        new DegradationDetector(
+            this::listWorkersWithOwnRates,
+            new RateProber((nodeId, request) -> transport.call(nodeId, request)),
+            this::setDegraded,
+            getNanoTime);
   }
 
   @Override
@@ -163,6 +173,25 @@ final class HeartbeatMonitor implements Membership {
   }
 
   @Override
+  public synchronized Set<String> getDegradedIds() {
+    return workers.values().stream()
+        .filter(entry -> !entry.degradedResources.isEmpty() && entry.getState(tick).isUp())
+        .map(WorkerEntry::getNodeId)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public Subscription addDegradationListener(Consumer<WorkerStatus> listener) {
+    degradationListeners.add(listener);
+    return () -> degradationListeners.remove(listener);
+  }
+
+  @Override
+  public void refreshLowRates() {
+    degradationDetector.requestRefresh();
+  }
+
+  @Override
   public synchronized void setEchoListener(ObjLongConsumer<String> listener) {
     echoListener = listener;
   }
@@ -214,7 +243,9 @@ final class HeartbeatMonitor implements Membership {
     synchronized (this) {
       WorkerEntry entry = workers.get(nodeId);
       if (entry == null || entry.description.incarnation() != worker.incarnation()) {
+        Set<NodeResource> degradedResources = entry == null ? Set.of() : entry.degradedResources;
         entry = new WorkerEntry(worker);
+        entry.degradedResources = degradedResources;
         // A coordinator's own restart is no absence of the workers that reconnect in time.
         if (workers.put(nodeId, entry) != null || tick > timeoutTicks) {
           entry.recordAbsence();
@@ -256,6 +287,35 @@ final class HeartbeatMonitor implements Membership {
           "worker {} is up: {} of {} workers", entry.getNodeId(), admittedCount + 1, workerCount);
     }
     updateStability();
+  }
+
+  DegradationDetector getDegradationDetector() {
+    return degradationDetector;
+  }
+
+  private synchronized List<WorkerStatus> listWorkersWithOwnRates() {
+    return workers.values().stream()
+        .map(entry -> createStatus(entry, Map.of()))
+        .filter(WorkerStatus::isUp)
+        .toList();
+  }
+
+  private void setDegraded(WorkerStatus worker, NodeResource resource, boolean isDegraded) {
+    WorkerStatus status;
+    synchronized (this) {
+      WorkerEntry entry = workers.get(worker.getNodeId());
+      if (entry == null || entry.description.incarnation() != worker.incarnation()) {
+        return;
+      }
+      entry.setDegraded(resource, isDegraded);
+      status = createStatus(entry, Map.of());
+    }
+    if (isDegraded) {
+      LOG.warn("worker {} is degraded: its {} is slow", worker.getNodeId(), resource);
+      degradationListeners.forEach(listener -> listener.accept(status));
+    } else {
+      LOG.info("the {} of worker {} has recovered", resource, worker.getNodeId());
+    }
   }
 
   /** Other coordinators may have declared any worker failed while this one was paused. */
@@ -388,7 +448,7 @@ final class HeartbeatMonitor implements Membership {
         worker.laneCount(),
         worker.diskCount(),
         worker.memoryBytes(),
-        rates.withCoreCount(
-            laneShare == null ? rates.coreCount() : laneShare * worker.laneCount()));
+        rates.withCoreCount(laneShare == null ? rates.coreCount() : laneShare * worker.laneCount()),
+        entry.getState(tick).isUp() ? entry.degradedResources : Set.of());
   }
 }

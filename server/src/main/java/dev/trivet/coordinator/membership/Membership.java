@@ -68,6 +68,19 @@ public interface Membership {
    */
   Subscription addFailureListener(Consumer<WorkerStatus> listener);
 
+  /** Returns the workers that are up and {@linkplain WorkerStatus#isDegraded degraded}. */
+  default Set<String> getDegradedIds() {
+    return Set.of();
+  }
+
+  /** Calls {@code listener}, which must not block, whenever a resource of a worker is degraded. */
+  default Subscription addDegradationListener(Consumer<WorkerStatus> listener) {
+    return () -> {};
+  }
+
+  /** Has all slow workers measure their low rates again soon, which degraded ones always do. */
+  default void refreshLowRates() {}
+
   /** Returns how often a worker has stopped being up since this coordinator started. */
   long getDeclaredFailureCount();
 

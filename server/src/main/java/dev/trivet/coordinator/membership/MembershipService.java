@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class MembershipService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
   private static final Duration CALIBRATION_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration DEGRADATION_CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** Workers that start together are admitted together, unless none connects for this long. */
   private static final int BATCH_TICK_COUNT = 3;
@@ -44,6 +45,7 @@ public final class MembershipService implements AutoCloseable {
   private final HeartbeatMonitor monitor;
   private final PeriodicTask ticks;
   private final PeriodicTask admissions;
+  private final PeriodicTask degradationChecks;
   private final Set<WorkerDescription> calibrating = ConcurrentHashMap.newKeySet();
   private final Map<String, NodeAddress> sentAddresses = new HashMap<>();
   private long remainingRepeatCount;
@@ -59,6 +61,11 @@ public final class MembershipService implements AutoCloseable {
     admissions = new PeriodicTask("admission", timing.heartbeatInterval(), this::admitWorkers);
     monitor =
         new HeartbeatMonitor(transport, timing, workerCount, admissions::trigger, System::nanoTime);
+    degradationChecks =
+        new PeriodicTask(
+            "degradation-detector",
+            DEGRADATION_CHECK_INTERVAL,
+            monitor.getDegradationDetector()::updateVerdicts);
     transport.addDisconnectListener(
         (nodeId, error) -> {
           if (!closed) {
@@ -69,6 +76,7 @@ public final class MembershipService implements AutoCloseable {
     transport.registerAction(MeasureRates.class, _ -> measureRates());
     ticks.start();
     admissions.start();
+    degradationChecks.start();
   }
 
   public Membership getMembership() {
@@ -88,6 +96,7 @@ public final class MembershipService implements AutoCloseable {
     closed = true;
     ticks.close();
     admissions.close();
+    degradationChecks.close();
   }
 
   private void advanceTick() {

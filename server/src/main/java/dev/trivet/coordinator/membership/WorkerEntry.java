@@ -1,11 +1,15 @@
 package dev.trivet.coordinator.membership;
 
 import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.control.NodeResource;
 import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.NodeState;
 import dev.trivet.storage.table.CatalogHistory;
+import java.util.Arrays;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a worker. {@link HeartbeatMonitor}'s lock guards the fields. */
@@ -34,6 +38,7 @@ final class WorkerEntry {
   long absenceId;
   boolean caughtUp;
   @Nullable NodeRates rates;
+  Set<NodeResource> degradedResources = Set.of();
 
   WorkerEntry(WorkerDescription description) {
     this.description = description;
@@ -59,6 +64,13 @@ final class WorkerEntry {
   void recordAbsence() {
     absenceId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
     caughtUp = false;
+  }
+
+  void setDegraded(NodeResource resource, boolean isDegraded) {
+    degradedResources =
+        Arrays.stream(NodeResource.values())
+            .filter(other -> other == resource ? isDegraded : degradedResources.contains(other))
+            .collect(Collectors.toUnmodifiableSet());
   }
 
   void copyReport(Heartbeat heartbeat) {

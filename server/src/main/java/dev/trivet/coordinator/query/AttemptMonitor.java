@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ final class AttemptMonitor {
   private static final double MIN_INTERVAL_SECONDS = 0.05;
 
   private static final double MIN_INTERVAL_SECONDS_PER_WORKER = 0.0004;
+  private static final double MIN_CORE_COUNT = 0.1;
 
   /** An error is noticed at most this fraction of the attempt's time after it shows. */
   private static final double INTERVAL_GROWTH = 0.2;
@@ -46,17 +48,28 @@ final class AttemptMonitor {
   private final @Nullable DiskLagDetector lagDetector;
   private final ThresholdPublisher thresholds;
   private final PlanReviser reviser;
+  private final Consumer<String> leaveWorker;
+  private final double minIntervalSeconds;
 
   AttemptMonitor(
       QueryRunner runner,
       RunFragment request,
       PlannerSettings settings,
       List<WorkerStatus> workers,
+      Consumer<String> leaveWorker,
       PlanReviser reviser) {
     this.runner = runner;
     this.request = request;
     this.reviser = reviser;
+    this.leaveWorker = leaveWorker;
     workerIds = Set.copyOf(request.layout().taskNodeIds());
+    // A poll takes the same CPU time on a worker that has only a fraction of a core.
+    double coreCount =
+        workers.stream().mapToDouble(worker -> worker.rates().coreCount()).average().orElse(1);
+    minIntervalSeconds =
+        Math.max(
+            MIN_INTERVAL_SECONDS / Math.clamp(coreCount, MIN_CORE_COUNT, 1),
+            MIN_INTERVAL_SECONDS_PER_WORKER * workerIds.size());
     thresholds = new ThresholdPublisher(runner.transport, request, workerIds);
     lagDetector =
         settings.nodeShares() == NodeShares.MEASURED && settings.allows(Optimization.REPLICA_READS)
@@ -69,11 +82,9 @@ final class AttemptMonitor {
   /** Returns the result of {@code end}, unless a faster plan is found first. */
   RunOutcome monitorUntil(CompletableFuture<RunOutcome> end) {
     long startNanos = runner.clock.getNanoTime();
-    double minSeconds =
-        Math.max(MIN_INTERVAL_SECONDS, MIN_INTERVAL_SECONDS_PER_WORKER * workerIds.size());
     while (true) {
       double seconds =
-          Math.max(minSeconds, INTERVAL_GROWTH * runner.clock.getSecondsSince(startNanos));
+          Math.max(minIntervalSeconds, INTERVAL_GROWTH * runner.clock.getSecondsSince(startNanos));
       Futures.awaitQuietly(List.of(end), Duration.ofNanos((long) (seconds * 1e9)));
       Map<String, WorkerProgress> reports = end.isDone() ? Map.of() : pollWorkers(end);
       if (end.isDone()) {
@@ -98,6 +109,7 @@ final class AttemptMonitor {
 
   private void relieveLaggingDisks(Map<String, WorkerProgress> reports, double seconds) {
     if (lagDetector != null) {
+      Set<String> degradedIds = runner.membership.getDegradedIds();
       for (String nodeId : lagDetector.findNewLaggingWorkers(reports, seconds)) {
         LOG.info(
             "the disks of worker {} lag in query {}, so it reads from other replicas",
@@ -107,6 +119,7 @@ final class AttemptMonitor {
             runner.transport.call(
                 nodeId, new ReadFromReplicas(request.queryId(), request.attemptId()));
       }
+      degradedIds.stream().filter(lagDetector::isPersistentlyBusy).forEach(leaveWorker);
     }
   }
 

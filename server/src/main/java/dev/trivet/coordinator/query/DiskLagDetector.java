@@ -20,11 +20,21 @@ final class DiskLagDetector {
   /** A disk that is idle for much of the time does not limit the attempt. */
   private static final double MIN_BUSY_FRACTION = 0.6;
 
+  /** Exceeds the time in which a disk ends its last read after the others have moved. */
+  private static final double MIN_PERSISTENT_SECONDS = 2;
+
   private final Map<String, Integer> bucketCounts = new HashMap<>();
   private final Map<String, NodeRates> plannedRates;
   private final Set<String> laggingIds = new HashSet<>();
   private final Map<String, Double> previousBusySeconds = new HashMap<>();
   private double previousSeconds;
+
+  /** For each worker, the start of the period that {@link #isPersistentlyBusy} next judges. */
+  private final Map<String, BusySample> periodStarts = new HashMap<>();
+
+  private final Set<String> persistentlyBusyIds = new HashSet<>();
+
+  private record BusySample(double seconds, double busySeconds) {}
 
   DiskLagDetector(TaskLayout layout, Map<String, NodeRates> plannedRates) {
     this.plannedRates = plannedRates;
@@ -53,10 +63,35 @@ final class DiskLagDetector {
               && isUnexpectedlySlow(nodeId, report)
               && laggingIds.add(nodeId)) {
             found.add(nodeId);
+            periodStarts.remove(nodeId);
           }
+          updateBusyPeriod(nodeId, new BusySample(seconds, report.diskBusySeconds()));
         });
     previousSeconds = seconds;
     return found;
+  }
+
+  /**
+   * Returns whether the attempt kept a worker's disks busy in the last period, after any move of
+   * its reads. Spills and stored outputs do that, and no replica can take them.
+   */
+  boolean isPersistentlyBusy(String nodeId) {
+    return persistentlyBusyIds.contains(nodeId);
+  }
+
+  private void updateBusyPeriod(String nodeId, BusySample sample) {
+    BusySample start = periodStarts.get(nodeId);
+    if (start != null && sample.seconds - start.seconds < MIN_PERSISTENT_SECONDS) {
+      return;
+    }
+    periodStarts.put(nodeId, sample);
+    if (start != null
+        && sample.busySeconds - start.busySeconds
+            >= MIN_BUSY_FRACTION * (sample.seconds - start.seconds)) {
+      persistentlyBusyIds.add(nodeId);
+    } else {
+      persistentlyBusyIds.remove(nodeId);
+    }
   }
 
   /** A plan may load a slow disk on purpose. And the link must be faster than the disks. */

@@ -13,6 +13,7 @@ import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.control.NodeResource;
 import dev.trivet.node.QueryPriority;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.plan.FragmentSize;
@@ -51,9 +52,7 @@ final class DistributedQuery {
     this.request = request;
     this.queryId = queryId;
     long startNanos = runner.clock.getNanoTime();
-    selector =
-        new WorkerSelector(
-            runner.membership, runner.stalls, failures, request.snapshot().getState());
+    selector = new WorkerSelector(runner.membership, runner.stalls, failures, request);
     crashes = new CrashCounter(runner);
     resources = runner.diagnoser.callWithConfirmedView(this::selectResources);
     OptimizedPlan plan = runner.optimize(request, resources.workers());
@@ -133,7 +132,23 @@ final class DistributedQuery {
   private RunOutcome runFragments(ResultSpool spool) {
     ThreadScope threads = new ThreadScope();
     CompletableFuture<RunOutcome> outcome = new CompletableFuture<>();
-    Map<String, Long> incarnations = getIncarnations(resources.workers());
+    List<WorkerStatus> workers = resources.workers();
+    Map<String, Long> incarnations = getIncarnations(workers);
+    Consumer<String> leaveWorker =
+        nodeId -> {
+          if (selector.canLeaveWorker(nodeId, workers)) {
+            threads.fail(
+                new NodeFailure(nodeId, List.of(), SqlState.CONNECTION_FAILURE, "it is degraded"));
+          }
+        };
+    // AttemptMonitor relieves a degraded disk without a restart, if it can.
+    Consumer<WorkerStatus> leaveIfDegraded =
+        worker -> {
+          if (worker.degradedResources().stream()
+              .anyMatch(resource -> resource != NodeResource.DISK)) {
+            leaveWorker.accept(worker.getNodeId());
+          }
+        };
     try (Membership.Subscription _ =
             runner.membership.addFailureListener(
                 worker -> {
@@ -141,6 +156,7 @@ final class DistributedQuery {
                     threads.fail(createLossError(worker.getNodeId()));
                   }
                 });
+        Membership.Subscription _ = runner.membership.addDegradationListener(leaveIfDegraded);
         Membership.Subscription _ =
             addStallListener(
                 nodeId -> {
@@ -156,7 +172,10 @@ final class DistributedQuery {
               threads.fail(createLossError(nodeId));
             }
           });
-      threads.run(() -> outcome.complete(execution.runFragments(resources, spool)));
+      for (String nodeId : runner.membership.getDegradedIds()) {
+        runner.membership.findWorker(nodeId).ifPresent(leaveIfDegraded);
+      }
+      threads.run(() -> outcome.complete(execution.runFragments(resources, spool, leaveWorker)));
       return outcome.join();
     } catch (RuntimeException e) {
       return RunOutcome.ofError(TrivetException.from(e));

@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -97,10 +98,14 @@ final class PlanExecution {
     runner.transport.callAll(contactedWorkerIds, new DemoteQuery(queryId, newPriority));
   }
 
-  /** Runs the remaining fragments, of which the last one fills {@code spool}. */
-  RunOutcome runFragments(Resources resources, ResultSpool spool) {
+  /**
+   * Runs the remaining fragments, of which the last one fills {@code spool}.
+   *
+   * @param leaveWorker is called with each degraded worker whose disks keep delaying an attempt
+   */
+  RunOutcome runFragments(Resources resources, ResultSpool spool, Consumer<String> leaveWorker) {
     for (Fragment fragment : scheduler.getRemainingFragments()) {
-      RunOutcome outcome = runFragment(fragment, resources, spool);
+      RunOutcome outcome = runFragment(fragment, resources, spool, leaveWorker);
       if (!(outcome instanceof RunOutcome.Succeeded)) {
         return outcome;
       }
@@ -201,7 +206,8 @@ final class PlanExecution {
     return spec;
   }
 
-  private RunOutcome runFragment(Fragment fragment, Resources resources, ResultSpool spool) {
+  private RunOutcome runFragment(
+      Fragment fragment, Resources resources, ResultSpool spool, Consumer<String> leaveWorker) {
     releasedAttemptIds.addAll(scheduler.releaseUnusedOutputs());
     RunFragment call = createCall(fragment, resources);
     AttemptRunner attempt = new AttemptRunner(runner, call);
@@ -218,6 +224,7 @@ final class PlanExecution {
                 call,
                 request.settings(),
                 resources.workers(),
+                leaveWorker,
                 // The counters of a resumed attempt lack the committed ranges.
                 (progress, seconds) ->
                     isResumed ? null : reviseDuringAttempt(fragment, progress, seconds)));

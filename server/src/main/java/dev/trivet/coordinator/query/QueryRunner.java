@@ -5,7 +5,6 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
-import dev.trivet.coordinator.membership.SlowWorkerProber;
 import dev.trivet.coordinator.membership.StallDetector;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryProgress.Phase;
@@ -48,7 +47,7 @@ public final class QueryRunner {
   final TemporarySpace space;
   final MemoryPool memoryPool = new MemoryPool(MEMORY_BYTES);
   final AdmissionService admission;
-  private final SlowWorkerProber prober;
+
   private final CpuSpeedTracker cpuSpeed = new CpuSpeedTracker();
 
   final Map<Long, AttemptRunner> runningAttempts = new ConcurrentHashMap<>();
@@ -77,7 +76,7 @@ public final class QueryRunner {
     space = new TemporarySpace(List.of(disk), memoryPool);
     space.protectCatalog(disk.getRoot().toFile()::getUsableSpace);
     this.admission = admission;
-    prober = new SlowWorkerProber(transport, clock);
+
     transport.registerOnEventLoop(
         CheckQuery.class, request -> runningQueryIds.contains(request.queryId()));
     transport.registerAction(
@@ -101,11 +100,16 @@ public final class QueryRunner {
             diagnoser.callWithConfirmedView(
                 () ->
                     checkAnyWorker(
-                        membership.getUpWorkers().stream()
-                            .filter(
-                                worker ->
-                                    request.snapshot().getState().usesWorker(worker.getNodeId()))
-                            .toList())));
+                        new DegradedWorkers(request)
+                            .removeAvoidable(
+                                membership.getUpWorkers().stream()
+                                    .filter(
+                                        worker ->
+                                            request
+                                                .snapshot()
+                                                .getState()
+                                                .usesWorker(worker.getNodeId()))
+                                    .toList()))));
   }
 
   /** Returns the complete result, which the caller closes. */
@@ -118,7 +122,7 @@ public final class QueryRunner {
           : recordCpuTime(new DistributedQuery(this, request, queryId).run());
     } finally {
       runningQueryIds.remove(queryId);
-      prober.probeSlowWorkers(membership.getUpWorkers());
+      membership.refreshLowRates();
       request.progress().setPhase(Phase.FINISHED);
     }
   }

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Chooses the workers of one query's attempts, avoiding those that failed it.
+ * Chooses the workers of one query's attempts, avoiding those that failed it or are degraded.
  *
  * <p>A broken connection does not say which end is at fault. The selector avoids one end of each,
  * preferring the node with the most broken connections, so a wrong guess costs one more attempt. If
@@ -29,17 +29,21 @@ final class WorkerSelector {
   private final CatalogState catalog;
   private final StallDetector stalls;
   private final FailureCounter failures;
+  private final DegradedWorkers degradedWorkers;
   private final Map<String, Long> selectedIncarnations = new HashMap<>();
   private final Map<String, Long> failedIncarnations = new HashMap<>();
   private final Set<Connection> brokenConnections = new LinkedHashSet<>();
   private final Set<String> lostIds = new HashSet<>();
   private boolean avoidsStalledWorkers = true;
   private boolean avoidsUnreliableWorkers = true;
+  private volatile boolean avoidsDegradedWorkers = true;
+  private boolean hasAvoidedDegradedWorker;
 
-  /** Creates a selector among the workers that {@code catalog} uses. */
+  /** Creates a selector among the workers that the snapshot of {@code request} uses. */
   WorkerSelector(
-      Membership membership, StallDetector stalls, FailureCounter failures, CatalogState catalog) {
-    this.catalog = catalog;
+      Membership membership, StallDetector stalls, FailureCounter failures, QueryRequest request) {
+    catalog = request.snapshot().getState();
+    degradedWorkers = new DegradedWorkers(request);
     this.membership = membership;
     this.stalls = stalls;
     this.failures = failures;
@@ -89,7 +93,17 @@ final class WorkerSelector {
     workers.removeIf(this::hasFailed);
     Set<String> suspectIds = findSuspects(workers);
     workers.removeIf(worker -> suspectIds.contains(worker.getNodeId()));
-    return workers;
+    List<WorkerStatus> selected =
+        avoidsDegradedWorkers ? degradedWorkers.removeAvoidable(workers) : workers;
+    hasAvoidedDegradedWorker = selected.size() < workers.size();
+    return selected;
+  }
+
+  /**
+   * Returns whether a run on {@code workers} can leave the degraded {@code nodeId}. Thread-safe.
+   */
+  boolean canLeaveWorker(String nodeId, List<WorkerStatus> workers) {
+    return avoidsDegradedWorkers && degradedWorkers.isAvoidable(nodeId, workers);
   }
 
   /**
@@ -112,13 +126,14 @@ final class WorkerSelector {
     return hadFailures;
   }
 
-  /** Like {@link #forgetFailures}, and includes the workers that have failed repeatedly. */
+  /** Like {@link #forgetFailures}, and includes degraded workers and those that fail repeatedly. */
   boolean readmitAllWorkers() {
     boolean hadUnreliableWorkers =
         avoidsUnreliableWorkers
             && !failures.findUnreliableWorkers(membership.getUpWorkers()).isEmpty();
     avoidsUnreliableWorkers = false;
-    return forgetFailures() || hadUnreliableWorkers;
+    avoidsDegradedWorkers = false;
+    return forgetFailures() || hadUnreliableWorkers || hasAvoidedDegradedWorker;
   }
 
   private boolean hasFailed(WorkerStatus worker) {

@@ -28,6 +28,7 @@ import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,8 +38,10 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +65,7 @@ public final class LoadReplicas {
   private final Transport transport;
   private final Membership membership;
   private final LoadTarget target;
+  private final DegradedReplicas degradedReplicas;
   private final List<List<String>> replicas;
   private ReplicaMap replicaMap;
   private List<ObservedDomain> domains = List.of();
@@ -89,10 +93,13 @@ public final class LoadReplicas {
     replicas = new ArrayList<>(nodeIds);
     replicaMap = ReplicaMaps.createMap(replicas);
     target = new LoadTarget(loadId, table.id(), table.name(), table.layout(), replicaMap);
+    degradedReplicas = new DegradedReplicas(transport, membership, target);
     openLoad = new OpenLoad(getStoredLoad(), replicaMap, false);
   }
 
-  /** Returns the placement's replicas, with a substitute for each worker that is not up. */
+  /**
+   * Returns the placement's replicas, with a substitute for each worker that is down or degraded.
+   */
   public static List<List<String>> chooseNodes(
       Membership membership, Placement placement, String tableName) {
     Set<String> excluded = getUnusableNodes(placement, getIncarnations(membership));
@@ -102,14 +109,22 @@ public final class LoadReplicas {
           "a load into \"%s\" needs %d workers, but these are down: %s"
               .formatted(tableName, placement.getReplicaCount(), String.join(", ", excluded)));
     }
+    Set<String> degradedIds = membership.getDegradedIds();
     return IntStream.range(0, placement.getBucketCount())
         .mapToObj(
-            bucket -> placement.chooseReplicas(bucket, placement.getReplicas(bucket), excluded))
+            bucket ->
+                placement.chooseReplicas(
+                    bucket, placement.getReplicas(bucket), excluded, degradedIds))
         .toList();
   }
 
   LoadTarget getTarget() {
     return target;
+  }
+
+  /** See {@link DegradedReplicas#stopStaging}. Any thread may call this. */
+  void stopStaging(WorkerStatus degraded) {
+    degradedReplicas.stopStaging(degraded);
   }
 
   /** Returns the load as of the last {@link #restoreCopies}. Any thread may call this. */
@@ -269,13 +284,18 @@ public final class LoadReplicas {
           .filter(
               nodeId -> Objects.equals(incarnations.get(nodeId), failedIncarnations.get(nodeId)))
           .forEach(excluded::add);
+      Set<String> degradedIds = membership.getDegradedIds();
       Map<String, CopySections> requests = new HashMap<>();
       for (int bucket : holders.keySet()) {
-        for (String nodeId : chooseCopyTargets(bucket, placement, incarnations, excluded)) {
+        for (String nodeId :
+            chooseCopyTargets(bucket, placement, incarnations, excluded, degradedIds)) {
           if (round == MAX_COPY_ROUNDS) {
             throw createShortageError(bucket, placement);
           }
-          List<String> sources = getSources(bucket, incarnations);
+          List<String> sources =
+              getSources(bucket, incarnations).stream()
+                  .sorted(Comparator.comparing(degradedIds::contains))
+                  .toList();
           requests
               .computeIfAbsent(nodeId, _ -> new CopySections(target.loadId(), new ArrayList<>()))
               .sections()
@@ -287,25 +307,31 @@ public final class LoadReplicas {
         openLoad = new OpenLoad(getStoredLoad(), replicaMap, true);
         return;
       }
-      callWorkers(requests, incarnations);
+      callWorkers(requests, incarnations, (_, _) -> false);
     }
   }
 
   /** Updates the bucket's replicas, and returns those that have not confirmed its section. */
   private List<String> chooseCopyTargets(
-      int bucket, Placement placement, Map<String, Long> incarnations, Set<String> excluded) {
+      int bucket,
+      Placement placement,
+      Map<String, Long> incarnations,
+      Set<String> excluded,
+      Set<String> degradedIds) {
     Map<String, Long> bucketHolders = holders.getOrDefault(bucket, Map.of());
     List<String> preferred =
         Stream.concat(replicas.get(bucket).stream(), placement.getReplicas(bucket).stream())
             .toList();
-    List<String> chosen = placement.chooseReplicas(bucket, preferred, excluded);
+    Predicate<String> lacksSection =
+        nodeId -> !Objects.equals(bucketHolders.get(nodeId), incarnations.get(nodeId));
+    List<String> chosen =
+        placement.chooseReplicas(
+            bucket, preferred, excluded, degradedIds.stream().filter(lacksSection).toList());
     if (chosen.size() < placement.getReplicaCount() || getSources(bucket, incarnations).isEmpty()) {
       throw createShortageError(bucket, placement);
     }
     replicas.set(bucket, chosen);
-    return chosen.stream()
-        .filter(nodeId -> !Objects.equals(bucketHolders.get(nodeId), incarnations.get(nodeId)))
-        .toList();
+    return chosen.stream().filter(lacksSection).toList();
   }
 
   /** A restarted holder is still a source: it normally has the section, and a copy is verified. */
@@ -316,6 +342,7 @@ public final class LoadReplicas {
   }
 
   private void writeSections(BucketSet buckets, Function<int[], Request<SealedSections>> factory) {
+    degradedReplicas.beginSeal();
     Map<String, IntStream.Builder> bucketsByNode = new HashMap<>();
     for (int bucket : buckets.stream().toArray()) {
       holders.put(bucket, new TreeMap<>());
@@ -328,14 +355,19 @@ public final class LoadReplicas {
     bucketsByNode.forEach(
         (nodeId, nodeBuckets) ->
             requests.put(nodeId, factory.apply(nodeBuckets.build().toArray())));
-    callWorkers(requests, getIncarnations(membership));
+    callWorkers(
+        requests,
+        getIncarnations(membership),
+        (nodeId, sealedIds) -> degradedReplicas.isReplaceable(nodeId, sealedIds, buckets.stream()));
   }
 
   /** The incarnations predate the calls, so a restart in between can only cause another check. */
   private void callWorkers(
-      Map<String, ? extends Request<SealedSections>> requests, Map<String, Long> incarnations) {
+      Map<String, ? extends Request<SealedSections>> requests,
+      Map<String, Long> incarnations,
+      BiPredicate<String, Set<String>> isReplaceable) {
     WorkerReplies<SealedSections> replies =
-        WorkerReplies.callWorkers(transport, membership, requests);
+        WorkerReplies.callWorkers(transport, membership, requests, isReplaceable);
     replies
         .errors()
         .forEach(

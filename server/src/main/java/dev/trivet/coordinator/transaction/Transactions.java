@@ -59,6 +59,9 @@ public final class Transactions {
     clock = node.getClock();
     witnesses = new CommitWitnesses(node, catalog, membership);
     lastReplicaMaps = new LastReplicaMaps(catalog, openLoads.keySet());
+    var _ =
+        membership.addDegradationListener(
+            worker -> openLoads.values().forEach(replicas -> replicas.stopStaging(worker)));
   }
 
   /**

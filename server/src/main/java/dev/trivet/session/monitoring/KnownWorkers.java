@@ -9,6 +9,7 @@ import dev.trivet.node.NodeState;
 import dev.trivet.session.Services;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The workers that monitoring reports. */
@@ -45,6 +46,7 @@ final class KnownWorkers {
         /* laneCount= */ 0,
         diskCount,
         /* memoryBytes= */ 0,
-        new NodeRates(List.of(), 0, 0));
+        new NodeRates(List.of(), 0, 0),
+        /* degradedResources= */ Set.of());
   }
 }

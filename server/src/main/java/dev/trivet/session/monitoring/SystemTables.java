@@ -208,6 +208,7 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         placement.isMember(nodeId) ? "member" : spareIds.contains(nodeId) ? "spare" : "retiring";
     return describeNode(worker.address(), "worker", worker.state())
         .setValue("membership", membership)
+        .setValue("is_degraded", worker.isDegraded())
         .setValue(
             "has_foreign_files",
             worker.state() == NodeState.FOREIGN || catalog.foreignNodeIds().contains(nodeId))

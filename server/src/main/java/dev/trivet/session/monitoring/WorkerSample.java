@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record WorkerSample(
     String nodeId,
     boolean up,
+    boolean degraded,
     double coreCount,
     long timeMillis,
     IoControl.@Nullable Counters counters) {
@@ -44,6 +45,7 @@ public record WorkerSample(
                 new WorkerSample(
                     worker.getNodeId(),
                     worker.isUp(),
+                    worker.isDegraded(),
                     worker.rates().coreCount(),
                     System.currentTimeMillis(),
                     counters));

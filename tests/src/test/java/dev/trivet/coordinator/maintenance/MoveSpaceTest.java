@@ -219,6 +219,7 @@ class MoveSpaceTest {
                 snapshot,
                 inventory,
                 Set.of(),
+                Set.of(),
                 throttle,
                 new MoveSpace(snapshot, inventory, List.of()))
             .get(1L);
@@ -242,6 +243,7 @@ class MoveSpaceTest {
                 snapshot,
                 inventory,
                 Set.of(),
+                Set.of(),
                 throttle,
                 new MoveSpace(snapshot, inventory, List.of()))
             .get(1L)
@@ -250,11 +252,12 @@ class MoveSpaceTest {
     assertThat(copies).isNotEmpty();
 
     MoveSpace space = new MoveSpace(snapshot, inventory, copies);
-    RepairPlan plan = RepairPlan.planLoads(snapshot, inventory, Set.of(), throttle, space).get(1L);
+    RepairPlan plan =
+        RepairPlan.planLoads(snapshot, inventory, Set.of(), Set.of(), throttle, space).get(1L);
     assertThat(plan.getCopies().listCopies()).isEmpty();
     assertThat(plan.isEmpty()).isFalse();
     assertThat(plan.canChangeMap()).isFalse();
-    assertThat(plan.getLaggingNodeIds()).contains(targetId);
+    assertThat(plan.getLaggingNodeIds(Set.of())).contains(targetId);
     assertThat(space.hasSpace(List.of(targetId), getFreeBytes(targetId) / 2)).isFalse();
   }
 
@@ -385,10 +388,11 @@ class MoveSpaceTest {
     MoveThrottle throttle = new MoveThrottle(Clock.getSystemClock(), Duration.ofDays(1));
     Set<Long> movingIds = new HashSet<>();
     laggingIds.clear();
-    RepairPlan.planLoads(snapshot, inventory, failedRoundsByNode.keySet(), throttle, space)
+    RepairPlan.planLoads(
+            snapshot, inventory, failedRoundsByNode.keySet(), Set.of(), throttle, space)
         .forEach(
             (loadId, plan) -> {
-              laggingIds.addAll(plan.getLaggingNodeIds());
+              laggingIds.addAll(plan.getLaggingNodeIds(Set.of()));
               if (!plan.isEmpty()) {
                 movingIds.add(loadId);
                 plan.getCopies()

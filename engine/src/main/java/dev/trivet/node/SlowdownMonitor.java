@@ -1,0 +1,58 @@
+package dev.trivet.node;
+
+import dev.trivet.io.Clock;
+import dev.trivet.io.control.NodeResource;
+import dev.trivet.io.cpu.SuspensionDetector;
+import dev.trivet.node.NodeMessages.ProbeRates;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Notices a change of a worker's slowed resources between heartbeats, which can be seconds apart.
+ */
+final class SlowdownMonitor implements AutoCloseable {
+  private static final long MIN_SLEEP_MILLIS = 100;
+  private static final long MAX_SLEEP_MILLIS = 400;
+  private static final Duration MIN_PROBE_INTERVAL = Duration.ofSeconds(5);
+
+  private final RateService rates;
+  private final Runnable onChange;
+  private final Clock clock = Clock.getSystemClock();
+  private final SuspensionDetector suspensions = new SuspensionDetector();
+  private final PeriodicTask checks =
+      new PeriodicTask("slowdown-monitor", Duration.ZERO, this::checkRates);
+  private Set<NodeResource> slowedResources = Set.of();
+  private long nextProbeNanos = clock.getNanoTime();
+
+  SlowdownMonitor(RateService rates, Runnable onChange) {
+    this.rates = rates;
+    this.onChange = onChange;
+    checks.start();
+  }
+
+  @Override
+  public void close() {
+    checks.close();
+  }
+
+  private void checkRates() {
+    // A fixed duration could match the period of the suspensions, and never end during one.
+    Duration duration =
+        Duration.ofMillis(ThreadLocalRandom.current().nextLong(MIN_SLEEP_MILLIS, MAX_SLEEP_MILLIS));
+    long deadlineNanos = clock.getNanoTime() + duration.toNanos();
+    clock.sleep(duration);
+    suspensions.recordTimer(clock.getNanoTime() - deadlineNanos);
+    if (suspensions.isOftenSuspended()
+        && !slowedResources.contains(NodeResource.CPU)
+        && deadlineNanos - nextProbeNanos >= 0) {
+      nextProbeNanos = deadlineNanos + MIN_PROBE_INTERVAL.toNanos();
+      rates.probeRates(new ProbeRates(true, false, null));
+    }
+    Set<NodeResource> previous = slowedResources;
+    slowedResources = rates.findSlowedResources();
+    if (!slowedResources.equals(previous)) {
+      onChange.run();
+    }
+  }
+}
