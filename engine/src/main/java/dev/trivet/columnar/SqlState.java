@@ -117,4 +117,14 @@ public enum SqlState {
   public String getCode() {
     return code;
   }
+
+  /** Returns whether this is a data exception, or the error of a malformed formatting template. */
+  public boolean isDataError() {
+    return code.startsWith("22") || this == SYNTAX_ERROR;
+  }
+
+  /** Returns whether this is in the class of insufficient resources or of exceeded limits. */
+  public boolean isLimitError() {
+    return code.startsWith("53") || code.startsWith("54");
+  }
 }

@@ -56,7 +56,7 @@ final class CatchErrorEvaluator implements CompiledExpression {
       value.evaluate(rows);
       return null;
     } catch (TrivetException error) {
-      if (!error.getSqlState().getCode().matches(ErrorCalls.DATA_ERROR_CODES)) {
+      if (!error.getSqlState().isDataError()) {
         throw error;
       }
       return ErrorCalls.encodeError(error).getBytes(UTF_8);

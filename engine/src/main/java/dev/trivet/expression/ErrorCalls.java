@@ -1,6 +1,7 @@
 package dev.trivet.expression;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.ErrorDetail.PlanDemand;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.function.Implementation;
@@ -13,8 +14,6 @@ import java.util.List;
  * result needs the row. SQL cannot name them.
  */
 public final class ErrorCalls {
-  /** Matches the SQLSTATEs of data exceptions, and that of a malformed formatting template. */
-  public static final String DATA_ERROR_CODES = "22...|42601";
 
   static final String CATCH_FUNCTION = "catch_error";
   static final String RAISE_FUNCTION = "raise_error";
@@ -22,12 +21,12 @@ public final class ErrorCalls {
   static final Implementation RAISE_IMPLEMENTATION =
       Implementation.ofLong(
           row -> {
-            String[] parts = row.getString(0).split(" ", 2);
-            if (parts[0].isEmpty()) {
+            String text = row.getString(0);
+            if (text.isEmpty()) {
               // A dictionary can have an empty entry in place of NULL, which no row uses.
               return 0;
             }
-            throw new TrivetException(SqlState.valueOf(parts[0]), parts[1]);
+            throw decodeError(text);
           });
 
   private ErrorCalls() {}
@@ -55,6 +54,15 @@ public final class ErrorCalls {
         value);
   }
 
+  /**
+   * Returns a predicate that ends the run on every row, so that {@code demand} is met in the next.
+   */
+  public static Expression createDemandPredicate(PlanDemand demand) {
+    return createFailingPredicate(
+        TrivetException.ofDetail(
+            SqlState.CARDINALITY_VIOLATION, "the statement must run again: " + demand, demand));
+  }
+
   /** Returns a predicate that raises {@code error} on every row. */
   public static Expression createFailingPredicate(TrivetException error) {
     Expression text = Expression.Constant.ofString(DataType.TEXT, encodeError(error));
@@ -75,7 +83,23 @@ public final class ErrorCalls {
     return expression instanceof Call call && call.function().equals(RAISE_FUNCTION);
   }
 
+  /** The form is the state, for a demand also {@code :part:key}, then a space and the message. */
   static String encodeError(TrivetException error) {
-    return error.getSqlState().name() + " " + error.getMessage();
+    String fields =
+        error.getDetail() instanceof PlanDemand demand
+            ? ":" + demand.part() + ":" + demand.key()
+            : "";
+    return error.getSqlState().name() + fields + " " + error.getMessage();
+  }
+
+  static TrivetException decodeError(String text) {
+    int messageStart = text.indexOf(' ') + 1;
+    String[] fields = text.substring(0, messageStart - 1).split(":", -1);
+    return TrivetException.ofDetail(
+        SqlState.valueOf(fields[0]),
+        text.substring(messageStart),
+        fields.length == 1
+            ? null
+            : new PlanDemand(PlanDemand.Part.valueOf(fields[1]), Integer.parseInt(fields[2])));
   }
 }

@@ -2,6 +2,7 @@ package dev.trivet.node;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.ErrorDetail;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.pipeline.TopThreshold;
 import dev.trivet.io.message.Deduplicator;
@@ -114,7 +115,8 @@ public final class QueryMessages {
   public record Preempted(long grantBytes) implements FragmentOutcome {}
 
   /** An error, with the peers that caused it or that the worker lost during the attempt. */
-  public record Failed(SqlState sqlState, String message, List<String> lostNodeIds)
+  public record Failed(
+      SqlState sqlState, String message, @Nullable ErrorDetail detail, List<String> lostNodeIds)
       implements FragmentOutcome {}
 
   /**

@@ -168,11 +168,11 @@ public final class FragmentService implements AutoCloseable {
       if (error instanceof MemoryPreemptor.PreemptionException preemption) {
         return new Preempted(preemption.grantBytes);
       }
-      if (error instanceof PeerDiskFailure failure) {
-        return new Failed(error.getSqlState(), error.getMessage(), List.of(failure.getNodeId()));
-      }
-      return new Failed(
-          error.getSqlState(), error.getMessage(), transport.listNodesLostSince(startNanos));
+      List<String> lostNodeIds =
+          error instanceof PeerDiskFailure failure
+              ? List.of(failure.getNodeId())
+              : transport.listNodesLostSince(startNanos);
+      return new Failed(error.getSqlState(), error.getMessage(), error.getDetail(), lostNodeIds);
     } finally {
       end.complete(null);
       rates.updateRates();

@@ -48,7 +48,7 @@ final class RpcClient {
     R decodeResponse(Frame reply) {
       if (reply.type() == Frame.Type.FAILURE) {
         RpcServer.Failure failure = Serialization.fromBytes(reply.body(), RpcServer.Failure.class);
-        throw new TrivetException(failure.sqlState(), failure.message());
+        throw TrivetException.ofDetail(failure.sqlState(), failure.message(), failure.detail());
       }
       return (R)
           Serialization.fromBytes(reply.body(), RESPONSE_TYPES.get(request.getClass()), null);

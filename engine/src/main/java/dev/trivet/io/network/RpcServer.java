@@ -1,5 +1,6 @@
 package dev.trivet.io.network;
 
+import dev.trivet.columnar.ErrorDetail;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.IoAccount;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +27,7 @@ final class RpcServer {
   }
 
   /** The body of a FAILURE frame. */
-  record Failure(SqlState sqlState, String message) {}
+  record Failure(SqlState sqlState, String message, @Nullable ErrorDetail detail) {}
 
   private record Handler<Q>(
       Class<Q> requestClass, Mode mode, Function<Call<Q>, ? extends Reply<?>> function) {
@@ -71,7 +73,8 @@ final class RpcServer {
     if (handler == null) {
       String message =
           "node " + network.getConfig().nodeId() + " has no handler for " + request.name();
-      Frame failure = createFailure(request, SqlState.CANNOT_CONNECT_NOW, message);
+      Frame failure =
+          createFailure(request, new TrivetException(SqlState.CANNOT_CONNECT_NOW, message));
       network.sendFrame(peer, failure, account, () -> {});
       return;
     }
@@ -105,12 +108,14 @@ final class RpcServer {
       if (error.getSqlState() == SqlState.INTERNAL_ERROR) {
         LOG.error("the handler of {} failed", request.name(), e);
       }
-      return createFailure(request, error.getSqlState(), error.getMessage());
+      return createFailure(request, error);
     }
   }
 
-  private static Frame createFailure(Frame request, SqlState sqlState, String message) {
-    byte[] body = Serialization.toBytes(new Failure(sqlState, message));
+  private static Frame createFailure(Frame request, TrivetException error) {
+    byte[] body =
+        Serialization.toBytes(
+            new Failure(error.getSqlState(), error.getMessage(), error.getDetail()));
     return new Frame(Frame.Type.FAILURE, request.id(), body, Reply.NO_PAYLOAD);
   }
 }

@@ -1,5 +1,6 @@
 package dev.trivet.storage.file;
 
+import dev.trivet.columnar.ErrorDetail;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.ArrayDeque;
@@ -11,7 +12,7 @@ import java.util.function.IntPredicate;
  * lease has expired reads one, which is no sign of corruption. Thread-safe.
  */
 public final class DeletedSections {
-  public static final String MISSING_MESSAGE = "the node does not store the section";
+
   private static final int MAX_DELETION_COUNT = 16_384;
 
   private record Deletion(long loadId, IntPredicate buckets) {}
@@ -31,6 +32,9 @@ public final class DeletedSections {
         ? new TrivetException(
             SqlState.SNAPSHOT_TOO_OLD,
             "snapshot too old: the section was deleted while the session's coordinator was unreachable")
-        : new TrivetException(SqlState.UNDEFINED_FILE, MISSING_MESSAGE);
+        : TrivetException.ofDetail(
+            SqlState.UNDEFINED_FILE,
+            "the node does not store the section",
+            new ErrorDetail.MissingSection());
   }
 }

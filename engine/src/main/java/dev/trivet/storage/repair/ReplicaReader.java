@@ -1,5 +1,6 @@
 package dev.trivet.storage.repair;
 
+import dev.trivet.columnar.ErrorDetail;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteOutput;
@@ -248,12 +249,14 @@ public final class ReplicaReader {
   private <T> T readFromAnyNode(SectionLocation location, Function<String, T> reader) {
     Map<String, String> failures = new LinkedHashMap<>();
     SqlState state = SqlState.DATA_CORRUPTED;
+    boolean isMissingEverywhere = !location.nodeIds().isEmpty();
     for (String nodeId : sortByReachability(location.nodeIds())) {
       try {
         return reader.apply(nodeId);
       } catch (TrivetException e) {
         PeerCalls.checkNotCanceled(e);
         failures.put(nodeId, e.getMessage());
+        isMissingEverywhere &= e.getDetail() instanceof ErrorDetail.MissingSection;
         if (e.getSqlState() == SqlState.SNAPSHOT_TOO_OLD) {
           state = state == SqlState.CONNECTION_FAILURE ? state : SqlState.SNAPSHOT_TOO_OLD;
         } else if (!DiskSet.isDiskFailure(e)) {
@@ -262,8 +265,14 @@ public final class ReplicaReader {
         }
       }
     }
-    throw new UnreadableSection(location.loadId(), location.bucket())
-        .createError(state, location.owner(), failures);
+    throw TrivetException.ofDetail(
+        state,
+        "no replica of %s can supply bucket %d of load %d: %s"
+            .formatted(location.owner(), location.bucket(), location.loadId(), failures),
+        state == SqlState.DATA_CORRUPTED
+            ? new ErrorDetail.UnreadableSection(
+                location.loadId(), location.bucket(), isMissingEverywhere)
+            : null);
   }
 
   /** Puts a node that failed recently last, so that a frozen one costs one timeout, not many. */

@@ -8,6 +8,7 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Retry;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
@@ -117,16 +118,6 @@ public final class LoadWriter implements BatchSink {
   /** Returns the scope of the token with which a client may write to a load. */
   public static String getTokenScope(long loadId) {
     return "load-" + loadId;
-  }
-
-  /** Returns whether a restart or a broken connection has caused a worker's {@code failure}. */
-  public static boolean isTransient(TrivetException failure) {
-    return switch (failure.getSqlState()) {
-      case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, ADMIN_SHUTDOWN, SERIALIZATION_FAILURE -> true;
-      // The leader has aborted the load while its coordinator was cut off.
-      case OBJECT_NOT_IN_PREREQUISITE_STATE -> true;
-      default -> false;
-    };
   }
 
   /** Returns the error for a bucket that transient failures have cost its replicas. */
@@ -255,7 +246,7 @@ public final class LoadWriter implements BatchSink {
         failures.keySet().retainAll(nodeIds);
         ReplicaSender sender = requireNonNull(senders.get(nodeIds.getFirst()));
         TrivetException failure = requireNonNull(sender.getFailure());
-        if (isTransient(failure)) {
+        if (Retry.ON_SAME_REPLICA.appliesTo(failure)) {
           throw createRetryError(target, bucket, namesUnreachableWorkers ? " " + failures : "");
         }
         throw new TrivetException(

@@ -38,6 +38,8 @@ final class WorkerEntry {
   long absenceId;
   boolean caughtUp;
   @Nullable NodeRates rates;
+
+  /** Passes to the next incarnation. */
   Set<NodeResource> degradedResources = Set.of();
 
   WorkerEntry(WorkerDescription description) {

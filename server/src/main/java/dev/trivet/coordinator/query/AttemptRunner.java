@@ -2,6 +2,8 @@ package dev.trivet.coordinator.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.columnar.ErrorDetail;
+import dev.trivet.columnar.Retry;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
@@ -217,18 +219,22 @@ final class AttemptRunner {
       case Completed completed -> reports.setFinalReport(nodeId, completed.report());
       case Overflowed(int joinId) -> end.complete(new RunOutcome.BroadcastExceeded(joinId));
       case Preempted(long grantBytes) -> end.complete(new RunOutcome.GrantReduced(grantBytes));
-      case Failed(SqlState state, String message, List<String> lostNodeIds) ->
+      case Failed(SqlState state, String message, ErrorDetail detail, List<String> lostNodeIds) ->
           end.complete(
               RunOutcome.ofError(
-                  NodeFailure.isCausedByNode(state)
-                      ? new NodeFailure(nodeId, lostNodeIds, state, message)
-                      : new TrivetException(state, message)));
+                  attribute(
+                      nodeId, lostNodeIds, TrivetException.ofDetail(state, message, detail))));
     }
   }
 
   static TrivetException attribute(String nodeId, TrivetException error) {
-    return NodeFailure.isCausedByNode(error.getSqlState())
-        ? new NodeFailure(nodeId, List.of(), error.getSqlState(), error.getMessage())
+    return attribute(nodeId, List.of(), error);
+  }
+
+  private static TrivetException attribute(
+      String nodeId, List<String> lostPeerIds, TrivetException error) {
+    return Retry.ON_OTHER_WORKERS.appliesTo(error)
+        ? new NodeFailure(nodeId, lostPeerIds, error.getSqlState(), error.getMessage())
         : error;
   }
 }

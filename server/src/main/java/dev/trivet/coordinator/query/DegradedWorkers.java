@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.query;
 
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.optimizer.PlannerSettings.NodeShares;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ record DegradedWorkers(QueryRequest request) {
     try {
       new TableVersions(request.snapshot(), nodeIds).find(request.query().root());
       return true;
-    } catch (UnavailableSectionException _) {
+    } catch (TrivetException _) {
       return false;
     }
   }

@@ -2,6 +2,7 @@ package dev.trivet.coordinator.query;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.trivet.columnar.Retry;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
@@ -221,18 +222,18 @@ final class DistributedQuery {
   /** Throws {@code error}, unless it may be due to the plan or to the choice of workers. */
   private void handleQueryError(TrivetException error) {
     OptimizedPlan revised =
-        error.getSqlState() == SqlState.CARDINALITY_VIOLATION
+        Retry.WITHOUT_SPECULATION.appliesTo(error)
             ? execution.getPlan().replanner().replanWithoutSpeculation()
             : null;
     if (revised != null) {
       recordReplanning(
           "a late lookup may have a duplicate key, or deferred joins left too few rows");
       restartWithRevision(revised);
-    } else if (error.getSqlState() == SqlState.DATA_CORRUPTED && selector.readmitAllWorkers()) {
+    } else if (Retry.ON_ALL_WORKERS.appliesTo(error) && selector.readmitAllWorkers()) {
       // The intact copy of a corrupt section may be on a worker that this query has avoided.
       execution.abortReleasedAttempts(null);
       changeWorkers();
-    } else if (error.getSqlState() == SqlState.OUT_OF_MEMORY
+    } else if (Retry.WITH_ONE_TASK_PER_WORKER.appliesTo(error)
         && execution.hasWorkerWithSeveralTasks()) {
       recordReplanning("a worker lacks the memory for a lost worker's task");
       execution.restartWith(runner.optimize(request, resources.workers()));

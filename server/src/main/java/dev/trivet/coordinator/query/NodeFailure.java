@@ -16,12 +16,4 @@ final class NodeFailure extends TrivetException {
     this.nodeId = nodeId;
     this.lostPeerIds = lostPeerIds;
   }
-
-  /** Returns whether an error with {@code sqlState} is a property of a node, not of the query. */
-  static boolean isCausedByNode(SqlState sqlState) {
-    return switch (sqlState) {
-      case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, ADMIN_SHUTDOWN, IO_ERROR, DISK_FULL -> true;
-      default -> false;
-    };
-  }
 }

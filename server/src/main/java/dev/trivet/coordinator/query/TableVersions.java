@@ -2,11 +2,13 @@ package dev.trivet.coordinator.query;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.ErrorDetail;
+import dev.trivet.columnar.ErrorDetail.UnreadableSection;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
-import dev.trivet.storage.repair.UnreadableSection;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
@@ -45,10 +47,12 @@ final class TableVersions {
   /** Reports a section as unavailable, not as corrupt, if the scan could not ask every replica. */
   TrivetException translateScanError(TrivetException error) {
     List<String> absentIds =
-        UnreadableSection.parseError(error).map(this::findAbsentReplicas).orElse(List.of());
+        error.getDetail() instanceof UnreadableSection section
+            ? findAbsentReplicas(section)
+            : List.of();
     return absentIds.isEmpty()
         ? error
-        : new UnavailableSectionException(
+        : createUnavailableError(
             "%s; its other replica is on %s, which cannot be reached"
                 .formatted(error.getMessage(), String.join(" and ", absentIds)));
   }
@@ -100,11 +104,16 @@ final class TableVersions {
     return ReplicaMap.of(map.id(), replicas);
   }
 
+  private static TrivetException createUnavailableError(String message) {
+    return TrivetException.ofDetail(
+        SqlState.SYSTEM_ERROR, message, new ErrorDetail.UnavailableSection());
+  }
+
   private static void checkUnused(TableVersion table, ReplicaMap map, int bucket) {
     for (StoredLoad load :
         Stream.concat(table.loads().stream(), table.deletionLoads().stream()).toList()) {
       if (load.replicaMapId() == map.id() && load.buckets().contains(bucket)) {
-        throw new UnavailableSectionException(
+        throw createUnavailableError(
             "table \"%s\" is unavailable: bucket %d is stored only on %s, which cannot be reached"
                 .formatted(
                     table.tableName(), bucket, String.join(" and ", map.getReplicas(bucket))));

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.transaction;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Retry;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
@@ -272,7 +273,7 @@ public final class LoadReplicas {
     // A worker that a writer or this coordinator could not reach may well reach its peers by now.
     failures.forEach(
         (nodeId, failure) -> {
-          if (LoadWriter.isTransient(failure)) {
+          if (Retry.ON_SAME_REPLICA.appliesTo(failure)) {
             failedIncarnations.remove(nodeId);
           }
         });
@@ -409,7 +410,8 @@ public final class LoadReplicas {
     Set<String> downIds = getUnusableNodes(placement, getIncarnations(membership));
     return placement.nodes().size() - downIds.size() >= placement.getReplicaCount()
         && !downIds.containsAll(target.replicaMap().getReplicas(bucket))
-        && (failures.isEmpty() || failures.values().stream().anyMatch(LoadWriter::isTransient));
+        && (failures.isEmpty()
+            || failures.values().stream().anyMatch(Retry.ON_SAME_REPLICA::appliesTo));
   }
 
   private TrivetException createShortageError(int bucket, Placement placement) {

@@ -1,17 +1,17 @@
 package dev.trivet.session.statement;
 
+import dev.trivet.columnar.ErrorDetail.UnreadableSection;
+import dev.trivet.columnar.Retry;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.coordinator.query.QueryRunner;
-import dev.trivet.coordinator.query.UnavailableSectionException;
 import dev.trivet.coordinator.transaction.LatestReplicas;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.Futures;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
-import dev.trivet.storage.repair.UnreadableSection;
 
 /** Runs a query again if it cannot read a section, and its loads have moved since it began. */
 record MovedReplicaRetry(QueryRunner runner, Transactions transactions) {
@@ -26,7 +26,7 @@ record MovedReplicaRetry(QueryRunner runner, Transactions transactions) {
     try {
       return runner.run(request);
     } catch (TrivetException error) {
-      if (retryCount == MAX_RETRY_COUNT || !isSectionError(error)) {
+      if (retryCount == MAX_RETRY_COUNT || !Retry.ON_LATEST_REPLICAS.appliesTo(error)) {
         throw error;
       }
       try (LatestReplicas replicas = openLatestReplicas(error)) {
@@ -35,7 +35,7 @@ record MovedReplicaRetry(QueryRunner runner, Transactions transactions) {
           return runQuery(
               request.withSnapshot(replicas.followMoves(request.snapshot())), retryCount + 1);
         }
-        throw UnreadableSection.translateDeletedSection(error, replicas::isLoadObsolete);
+        throw translateDeletedSection(error, replicas);
       }
     }
   }
@@ -50,9 +50,17 @@ record MovedReplicaRetry(QueryRunner runner, Transactions transactions) {
     }
   }
 
-  private static boolean isSectionError(TrivetException error) {
-    return error instanceof UnavailableSectionException
-        || error.getSqlState() == SqlState.SNAPSHOT_TOO_OLD
-        || UnreadableSection.parseError(error).isPresent();
+  /**
+   * Returns {@code error}, but as an expired snapshot if every replica lacks a section of an
+   * obsolete load. Workers forget that they have deleted a section when they restart.
+   */
+  private static TrivetException translateDeletedSection(
+      TrivetException error, LatestReplicas replicas) {
+    return error.getDetail() instanceof UnreadableSection section
+            && section.isMissingEverywhere()
+            && replicas.isLoadObsolete(section.loadId())
+        ? new TrivetException(
+            SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: " + error.getMessage(), error)
+        : error;
   }
 }

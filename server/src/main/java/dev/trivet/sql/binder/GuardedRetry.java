@@ -1,21 +1,18 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.columnar.ErrorDetail.PlanDemand;
+import dev.trivet.columnar.Retry;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.expression.ErrorCalls;
 import dev.trivet.sql.planner.FailingOperands;
 import dev.trivet.sql.planner.LazySharedInputs;
 import dev.trivet.sql.planner.OperandGuards;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a statement again after a value has raised an error that the result may not need. */
 public final class GuardedRetry {
-  /** The SQLSTATEs of cardinality violations and of the errors that an expression raises. */
-  private static final String VALUE_ERROR_CODES = "21...|" + ErrorCalls.DATA_ERROR_CODES;
-
-  /** The SQLSTATE classes of insufficient resources and exceeded limits. */
-  private static final String LIMIT_ERROR_CODES = "5[34]...";
 
   private final BindContext context;
   private final Function<Binder, BoundQuery> bindStatement;
@@ -36,7 +33,7 @@ public final class GuardedRetry {
    * @param firstError the error of the plan without guards
    */
   public <T> T runAfterError(TrivetException firstError, Function<BoundQuery, T> runner) {
-    if (!hasCode(firstError, VALUE_ERROR_CODES)) {
+    if (!Retry.WITH_GUARDS.appliesTo(firstError)) {
       throw firstError;
     }
     TrivetException valueError = firstError;
@@ -44,7 +41,7 @@ public final class GuardedRetry {
       try {
         return runLazily(inputs -> bindGuarded(guards, inputs), runner);
       } catch (TrivetException error) {
-        if (guards != OperandGuards.NONE && hasCode(error, LIMIT_ERROR_CODES)) {
+        if (guards != OperandGuards.NONE && error.getSqlState().isLimitError()) {
           break;
         }
         if (error.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX) {
@@ -53,7 +50,7 @@ public final class GuardedRetry {
               "cannot determine whether the result needs the row that raised \"%s\": %s"
                   .formatted(firstError.getMessage(), error.getMessage()));
         }
-        if (!hasOmittedGuard || !hasCode(error, VALUE_ERROR_CODES)) {
+        if (!hasOmittedGuard || !Retry.WITH_GUARDS.appliesTo(error)) {
           throw error;
         }
         valueError = error;
@@ -73,7 +70,8 @@ public final class GuardedRetry {
       try {
         return runner.apply(binder.apply(inputs));
       } catch (TrivetException error) {
-        if (!failingOperands.recordFailure(error) && !inputs.recordDemand(error)) {
+        if (!Retry.WITH_DEMANDED_PART.appliesTo(error)
+            || !recordDemand((PlanDemand) Objects.requireNonNull(error.getDetail()), inputs)) {
           throw error;
         }
       }
@@ -99,7 +97,11 @@ public final class GuardedRetry {
     return binding;
   }
 
-  private static boolean hasCode(TrivetException error, String codePattern) {
-    return error.getSqlState().getCode().matches(codePattern);
+  /** Returns false if an earlier run has made the same demand. */
+  private boolean recordDemand(PlanDemand demand, LazySharedInputs inputs) {
+    return switch (demand.part()) {
+      case SHARED_INPUT -> inputs.recordDemand(demand.key());
+      case FAILING_OPERAND -> failingOperands.recordFailure(demand.key());
+    };
   }
 }

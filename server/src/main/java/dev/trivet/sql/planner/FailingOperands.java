@@ -1,7 +1,6 @@
 package dev.trivet.sql.planner;
 
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.ErrorDetail.PlanDemand;
 import dev.trivet.expression.ErrorCalls;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
@@ -21,21 +20,16 @@ import java.util.Set;
  * reports its first failure. The statement then runs again, and carries that operand's errors.
  */
 public final class FailingOperands {
-  private static final String REPORT_PREFIX = "the statement runs again with its failing operand ";
+  private final Map<Expression, Integer> keysByOperand = new HashMap<>();
+  private final Set<Integer> failedKeys = new HashSet<>();
 
-  private final Map<Expression, String> reportsByOperand = new HashMap<>();
-  private final Set<String> receivedReports = new HashSet<>();
-
-  /** Returns whether {@code error} reports an operand that was not known to fail. */
-  public boolean recordFailure(TrivetException error) {
-    String message = String.valueOf(error.getMessage());
-    return error.getSqlState() == SqlState.CARDINALITY_VIOLATION
-        && reportsByOperand.containsValue(message)
-        && receivedReports.add(message);
+  /** Records a plan's report. Returns false if the operand was already known to fail. */
+  public boolean recordFailure(int operandKey) {
+    return failedKeys.add(operandKey);
   }
 
   boolean hasFailed(Expression operand) {
-    return ExpressionProperties.canFail(operand) && receivedReports.contains(getReport(operand));
+    return ExpressionProperties.canFail(operand) && failedKeys.contains(getKey(operand));
   }
 
   /** Returns the conjuncts that hold where {@code comparison} is true and has no error. */
@@ -58,8 +52,8 @@ public final class FailingOperands {
       return ErrorValues.replaceWithNull(operand);
     }
     Expression report =
-        ErrorCalls.createFailingPredicate(
-            new TrivetException(SqlState.CARDINALITY_VIOLATION, getReport(operand)));
+        ErrorCalls.createDemandPredicate(
+            new PlanDemand(PlanDemand.Part.FAILING_OPERAND, getKey(operand)));
     Expression unreachable = Constant.ofNull(operand.type());
     return new Expression.Case(
         List.of(Conditions.isNull(ErrorCalls.catchError(operand)), report),
@@ -68,13 +62,12 @@ public final class FailingOperands {
   }
 
   /** Ignores the identifiers of columns, which differ between bindings and copies of a plan. */
-  private String getReport(Expression operand) {
+  private int getKey(Expression operand) {
     Map<Column, Column> normalized = new HashMap<>();
     for (Column column : Expressions.findColumns(operand)) {
       normalized.put(column, new Column(0, column.name(), column.type()));
     }
-    String nextReport = REPORT_PREFIX + reportsByOperand.size();
-    return reportsByOperand.computeIfAbsent(
-        Expressions.substitute(operand, normalized), _ -> nextReport);
+    int nextKey = keysByOperand.size();
+    return keysByOperand.computeIfAbsent(Expressions.substitute(operand, normalized), _ -> nextKey);
   }
 }

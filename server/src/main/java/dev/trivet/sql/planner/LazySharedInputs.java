@@ -1,8 +1,7 @@
 package dev.trivet.sql.planner;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.ErrorDetail.PlanDemand;
 import dev.trivet.expression.ErrorCalls;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
@@ -19,20 +18,15 @@ import java.util.Set;
  * then runs again with that input.
  */
 public final class LazySharedInputs {
-  private static final String DEMAND_PREFIX = "the statement runs again with its shared input ";
+  private final Set<Integer> demandedKeys = new HashSet<>();
 
-  private final Set<String> demandMessages = new HashSet<>();
-
-  /** Returns whether {@code error} demands a further input, which later plans then evaluate. */
-  public boolean recordDemand(TrivetException error) {
-    String message = String.valueOf(error.getMessage());
-    return error.getSqlState() == SqlState.CARDINALITY_VIOLATION
-        && message.startsWith(DEMAND_PREFIX)
-        && demandMessages.add(message);
+  /** Has later plans evaluate an input. Returns false if they already did. */
+  public boolean recordDemand(int inputKey) {
+    return demandedKeys.add(inputKey);
   }
 
   boolean isDemanded(int inputKey) {
-    return demandMessages.contains(DEMAND_PREFIX + inputKey);
+    return demandedKeys.contains(inputKey);
   }
 
   /**
@@ -53,8 +47,7 @@ public final class LazySharedInputs {
   static PlanNode createDemandPlan(
       PlanContext context, int inputKey, PlanNode domain, List<Column> outputs) {
     Expression demand =
-        ErrorCalls.createFailingPredicate(
-            new TrivetException(SqlState.CARDINALITY_VIOLATION, DEMAND_PREFIX + inputKey));
+        ErrorCalls.createDemandPredicate(new PlanDemand(PlanDemand.Part.SHARED_INPUT, inputKey));
     PlanBuilder builder = new PlanBuilder(context, new PlanNode.Filter(domain, demand));
     List<Column> key = List.of(builder.addColumn(new Expression.Cast(demand, DataType.TEXT)));
     Column value = context.allocate("demand", DataType.TEXT);
