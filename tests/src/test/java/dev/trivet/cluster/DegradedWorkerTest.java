@@ -72,8 +72,9 @@ class DegradedWorkerTest extends ClusterFixture {
     }
   }
 
+  /** The victim then has the only copy of some buckets. The plan may still give it no task. */
   @Test
-  void joinReturnsToADegradedWorkerWhosePartnerIsKilled() throws SQLException {
+  void joinReadsFromADegradedWorkerWhosePartnerIsKilled() throws SQLException {
     try (SqlClient client = startLoadedCluster()) {
       setRate(VICTIM, NodeResource.LINK, USABLE_RATE);
       client.assertRows(JOIN, JOIN_RESULT);

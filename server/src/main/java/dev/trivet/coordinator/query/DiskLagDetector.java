@@ -23,6 +23,9 @@ final class DiskLagDetector {
   /** Exceeds the time in which a disk ends its last read after the others have moved. */
   private static final double MIN_PERSISTENT_SECONDS = 2;
 
+  /** Low, because other queries and the probes of a degraded disk take turns with the attempt. */
+  private static final double MIN_PERSISTENT_BUSY_FRACTION = 0.1;
+
   private final Map<String, Integer> bucketCounts = new HashMap<>();
   private final Map<String, NodeRates> plannedRates;
   private final Set<String> laggingIds = new HashSet<>();
@@ -87,7 +90,7 @@ final class DiskLagDetector {
     periodStarts.put(nodeId, sample);
     if (start != null
         && sample.busySeconds - start.busySeconds
-            >= MIN_BUSY_FRACTION * (sample.seconds - start.seconds)) {
+            >= MIN_PERSISTENT_BUSY_FRACTION * (sample.seconds - start.seconds)) {
       persistentlyBusyIds.add(nodeId);
     } else {
       persistentlyBusyIds.remove(nodeId);
