@@ -55,6 +55,11 @@ public final class BlockDecoder implements BatchReader {
         types, store.getBlockCount(), maxReadAhead, index -> store.readAsync(index, account));
   }
 
+  /** Returns a reader of one block. */
+  public static BlockDecoder open(List<DataType> types, byte[] block) {
+    return new BlockDecoder(types, 1, 0, _ -> CompletableFuture.completedFuture(block));
+  }
+
   /** Returns readers for different threads, which together decode the blocks not yet begun. */
   public List<BatchReader> splitReader(int readerCount) {
     return Stream.<BatchReader>generate(() -> new BlockDecoder(types, blocks))

@@ -88,6 +88,11 @@ public record Sizing(long memoryBytes, int laneCount) {
     return Integer.highestOneBit(Math.clamp(memoryBytes / 32, 8 << 20, 32 << 20));
   }
 
+  /** Returns the part of the pool for a worker's copies of small tables. */
+  public static long getTableCopyCacheBytes(long memoryBytes) {
+    return Math.min(memoryBytes / 64, 64 << 20);
+  }
+
   /** Returns the part of the pool in which temporary files are written behind and read ahead. */
   public static long getSpillBufferBytes(long memoryBytes) {
     return memoryBytes / 16;

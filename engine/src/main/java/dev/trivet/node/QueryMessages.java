@@ -58,7 +58,16 @@ public final class QueryMessages {
       QueryPriority priority,
       boolean compressesExchanges,
       ExecutionOptions options)
-      implements Request<FragmentOutcome> {}
+      implements Request<FragmentOutcome> {
+    public TableVersion getTable(long tableId) {
+      for (TableVersion table : tables) {
+        if (table.tableId() == tableId) {
+          return table;
+        }
+      }
+      throw new IllegalArgumentException("the fragment scans no table " + tableId);
+    }
+  }
 
   /**
    * The checkpoints that an attempt reads and writes. Each is stored like an attempt's output.
@@ -156,6 +165,16 @@ public final class QueryMessages {
   /** Has a worker whose disks lag read the rest of an attempt's scans from the other replicas. */
   @MessageId("query.read_from_replicas")
   public record ReadFromReplicas(long queryId, long attemptId) implements Request<Void> {}
+
+  /**
+   * Returns rows of a small table as the payload, once the worker has started the attempt.
+   *
+   * @param isWholeTable if false, only the rows of the buckets that the worker's tasks scan
+   */
+  @MessageId("query.read_table_copy")
+  public record ReadTableCopy(
+      long queryId, long attemptId, String coordinatorId, long tableId, boolean isWholeTable)
+      implements Request<Void> {}
 
   /** Returns one block of a task's output as the payload. */
   @MessageId("query.read_block")

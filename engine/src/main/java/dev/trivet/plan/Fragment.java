@@ -14,6 +14,10 @@ import java.util.Optional;
  */
 public record Fragment(
     int id, PlanNode root, double residentFraction, boolean mirrored, boolean usesThreshold) {
+  public Fragment withRoot(PlanNode newRoot) {
+    return new Fragment(id, newRoot, residentFraction, mirrored, usesThreshold);
+  }
+
   public Optional<TopBounds> findTopBounds() {
     return usesThreshold ? TopBounds.find(root) : Optional.empty();
   }

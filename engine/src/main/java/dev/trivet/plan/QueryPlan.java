@@ -16,4 +16,9 @@ public record QueryPlan(
     List<SortKey> resultOrder,
     long offset,
     long limit,
-    long memoryBytes) {}
+    long memoryBytes) {
+  public QueryPlan withFragments(List<Fragment> newFragments) {
+    return new QueryPlan(
+        newFragments, layout, resultColumns, resultOrder, offset, limit, memoryBytes);
+  }
+}

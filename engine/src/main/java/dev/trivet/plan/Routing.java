@@ -22,8 +22,14 @@ public sealed interface Routing {
    *
    * @param estimatedBytes the total size, which decides between few messages and few bytes per link
    * @param maxRowCount with more rows, the fragment fails so that the query can be planned again
+   * @param isLocal whether each worker computes all rows itself, from a copy of the input's probe
+   *     table
    */
-  record Broadcast(long estimatedBytes, long maxRowCount) implements Routing {
+  record Broadcast(long estimatedBytes, long maxRowCount, boolean isLocal) implements Routing {
+    public Broadcast(long estimatedBytes, long maxRowCount) {
+      this(estimatedBytes, maxRowCount, false);
+    }
+
     public Broadcast(long estimatedBytes) {
       this(estimatedBytes, Long.MAX_VALUE);
     }

@@ -1,5 +1,7 @@
 package dev.trivet.worker;
 
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.execution.pipeline.FragmentProfiler;
 import dev.trivet.execution.pipeline.FragmentTables;
 import dev.trivet.plan.Column;
@@ -11,6 +13,7 @@ import dev.trivet.storage.scan.ScanFilter;
 import dev.trivet.storage.scan.ScanRequest;
 import dev.trivet.storage.table.TableVersion;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Translates the scan nodes of one attempt to requests of the worker's storage. */
@@ -60,12 +63,16 @@ record AttemptTables(
     return storage.getPrefetchSignal();
   }
 
+  @Override
+  public Optional<BatchReader> openTableCopy(Scan scan) {
+    int[] columnIndexes = scan.columns().stream().mapToInt(ScanColumn::storageIndex).toArray();
+    return attempt
+        .tableCopies
+        .findCopy(scan.tableId())
+        .map(copy -> BatchCodec.openReader(findTable(scan).types(), columnIndexes, copy));
+  }
+
   private TableVersion findTable(Scan scan) {
-    for (TableVersion table : attempt.request.tables()) {
-      if (table.tableId() == scan.tableId()) {
-        return table;
-      }
-    }
-    throw new IllegalStateException("the request lacks table " + scan.tableName());
+    return attempt.request.getTable(scan.tableId());
   }
 }

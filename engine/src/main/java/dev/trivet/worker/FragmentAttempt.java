@@ -48,6 +48,7 @@ final class FragmentAttempt implements FragmentInputs {
   final WorkerQuery query;
   final RunFragment request;
   final IoAccount account;
+  final TableCopies tableCopies;
   final int laneCount;
 
   private final FragmentAnalysis analysis;
@@ -69,6 +70,8 @@ final class FragmentAttempt implements FragmentInputs {
     CheckpointSpec spec = request.checkpoints();
     analysis = new FragmentAnalysis(request.fragment(), spec == null ? null : spec.ranges());
     account = query.createAccount(request.attemptId(), request.priority());
+    tableCopies = new TableCopies(worker, request, query.coordinatorId, account);
+    query.getTableCopies(request.attemptId()).complete(tableCopies);
     var retainedTables = query.retainedTables.takeTables(request.attemptId());
     checkpoints = spec == null ? null : new AttemptCheckpoints(this, spec, retainedTables);
     grant = worker.createGrant(query, request.options().getGrantBytes(), account);

@@ -35,6 +35,7 @@ import dev.trivet.node.QueryMessages.Preempted;
 import dev.trivet.node.QueryMessages.RaiseThreshold;
 import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.ReadFromReplicas;
+import dev.trivet.node.QueryMessages.ReadTableCopy;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.RateService;
@@ -59,6 +60,7 @@ public final class FragmentService implements AutoCloseable {
   final CpuScheduler cpu;
   final Sizing sizing;
   final TemporarySpace space;
+  final TableCopyCache tableCopyCache;
 
   /** The rates at the start of the latest fragment; null before the first calibration. */
   volatile @Nullable NodeRates latestRates;
@@ -89,10 +91,12 @@ public final class FragmentService implements AutoCloseable {
     this.cpu = cpu;
     this.sizing = sizing;
     space = new TemporarySpace(disks, memoryPool);
+    tableCopyCache = new TableCopyCache(memoryPool);
     queries = new WorkerQueries(transport, clock, space, memoryPool);
 
     transport.registerWithPayload(RunFragment.class, call -> new Reply<>(runFragment(call)));
     transport.registerWithPayload(ReadBlock.class, this::readBlock);
+    transport.registerWithPayload(ReadTableCopy.class, this::readTableCopy);
     transport.register(
         LoadOutput.class,
         request -> new OutputLoader(this, request).loadRows(queries.get(request.queryId())));
@@ -207,6 +211,19 @@ public final class FragmentService implements AutoCloseable {
     BlockStore store =
         queries.get(request.queryId()).getOutput(request.attemptId(), request.task());
     return Reply.ofPayload(Futures.await(store.readAsync(request.index(), call.account())));
+  }
+
+  private Reply<Void> readTableCopy(Call<ReadTableCopy> call) {
+    ReadTableCopy request = call.request();
+    WorkerQuery query = queries.open(request.queryId(), request.coordinatorId());
+    CompletableFuture<byte[]> rows = new CompletableFuture<>();
+    query
+        .forkScope(request.attemptId())
+        .run(
+            () ->
+                rows.complete(
+                    Futures.await(query.getTableCopies(request.attemptId())).answerCall(request)));
+    return Reply.ofPayload(rows.join());
   }
 
   /** The sender waits for each reply before it sends the next block, so blocks arrive in order. */

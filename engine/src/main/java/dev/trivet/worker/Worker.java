@@ -80,7 +80,9 @@ public final class Worker implements AutoCloseable {
             new WorkerUsage(
                 fragments.getQueryCount(),
                 fragments.getTemporaryBytes(),
-                memoryPool.getUsedBytes() - cacheMemory.getBytes()));
+                memoryPool.getUsedBytes()
+                    - cacheMemory.getBytes()
+                    - fragments.tableCopyCache.getUsedBytes()));
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(
         new MembershipAgent(

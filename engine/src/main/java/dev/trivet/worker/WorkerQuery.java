@@ -24,6 +24,7 @@ final class WorkerQuery {
   private static final class Attempt {
     private final List<ThreadScope> scopes = new ArrayList<>();
     private final Map<Integer, BlockStore> outputs = new HashMap<>();
+    private final CompletableFuture<TableCopies> tableCopies = new CompletableFuture<>();
     private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
     private @Nullable MessageWatch watch;
     private @Nullable AttemptMonitoring monitoring;
@@ -85,6 +86,11 @@ final class WorkerQuery {
     return threads;
   }
 
+  /** Returns the future that an attempt completes as it starts. An abort closes its value. */
+  synchronized CompletableFuture<TableCopies> getTableCopies(long attemptId) {
+    return getLiveAttempt(attemptId).tableCopies;
+  }
+
   /** Opens a watch that lasts until the attempt is committed or aborted. */
   synchronized void watchAttempt(long attemptId, Supplier<MessageWatch> opener) {
     getLiveAttempt(attemptId).watch = opener.get();
@@ -136,6 +142,7 @@ final class WorkerQuery {
     attempt.scopes.forEach(threads -> threads.fail(createAbortError()));
     attempt.outputs.values().forEach(BlockStore::close);
     attempt.outputs.clear();
+    var _ = attempt.tableCopies.thenAccept(TableCopies::close);
     return attempt.end;
   }
 

@@ -60,6 +60,7 @@ public final class Optimizer {
 
   private final PlannerSettings settings;
   private final Estimator estimator;
+  private final LocalBroadcasts localBroadcasts;
   private final List<List<String>> replicas;
   private final long largestTableRowCount;
 
@@ -82,6 +83,7 @@ public final class Optimizer {
     this.settings = settings;
     assumedResources = resources.scaleRates(settings.diskRateFactor(), settings.linkRateFactor());
     estimator = new Estimator(snapshot, settings.rowCountFactors());
+    localBroadcasts = new LocalBroadcasts(snapshot, resources, settings);
     int laneCount = resources.workers().stream().mapToInt(Worker::laneCount).sum();
     forms =
         new LogicalForms(
@@ -145,7 +147,7 @@ public final class Optimizer {
     LogicalForms.Choice choice = forms.chooseForm(searcher);
     PlanCopies.checkSingleEvaluation(choice.root(), allocator);
     PlanSearch.Result result = choice.result();
-    QueryPlan plan = finisher.apply(result);
+    QueryPlan plan = localBroadcasts.markBroadcasts(finisher.apply(result));
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
     return new OptimizedPlan(
         plan,

@@ -122,6 +122,8 @@ public record PlannerSettings(
   public enum Optimization {
     /** Sending an equijoin's whole build side to every worker. */
     REPLICATION,
+    /** Computing a small replicated build side on each worker, from its copy of the table. */
+    TABLE_COPIES,
     /** Joining an input where it is, because it is already partitioned by the key. */
     PARTITION_REUSE,
     /** Sending only the keys of the probe rows to the owners of a partitioned build side. */
@@ -192,6 +194,7 @@ public record PlannerSettings(
                 Optimization.REPLANNING,
                 Optimization.CHECKPOINTS,
                 Optimization.JOIN_INDEXES,
+                Optimization.TABLE_COPIES,
                 Optimization.SEMI_JOIN_REDUCTION,
                 Optimization.PARTITION_SPLITTING,
                 Optimization.PARTITION_REUSE,

@@ -48,6 +48,7 @@ final class SqlFileTest {
           new PlanShape(
               "left_deep", "repartition", "on", 0, 5, "checkpoints, range_filters, join_indexes"),
           new PlanShape("right_deep", "auto", "on", 1, 1),
+          new PlanShape("balanced", "auto", "on", 0, 6, "replication, table_copies"),
           new PlanShape("right_deep", "repartition", "off", 0, 8192),
           new PlanShape("segmented_by_memory", "auto", "off", 0, 3, "checkpoints"),
           new PlanShape("segmented_by_memory", "repartition", "on", 1, 2048),

@@ -45,7 +45,7 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
               "replanning, cte_inlining, eager_aggregation, semi_join_reduction, deferred_joins, join_indexes";
           case 2 -> "checkpoints, partition_reuse, range_filters, join_indexes";
           case 3 -> settings.hashCode() % 2 == 0 ? "remote_lookups" : "remote_lookups, checkpoints";
-          default -> "";
+          default -> settings.hashCode() % 2 == 0 ? "" : "replication, table_copies";
         };
     return Stream.concat(
             settings.stream(), Stream.of("SET trivet.forced_optimizations = '" + forced + "'"))

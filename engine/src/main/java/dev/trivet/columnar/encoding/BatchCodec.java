@@ -1,6 +1,7 @@
 package dev.trivet.columnar.encoding;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
@@ -66,6 +67,30 @@ public final class BatchCodec {
       input.skipBytes(input.readInt());
     }
     return new Batch(rowCount, readVector(type, rowCount, input));
+  }
+
+  /** Returns a reader of the columns {@code columnIndexes} of consecutive batches. */
+  public static BatchReader openReader(List<DataType> types, int[] columnIndexes, byte[] bytes) {
+    ByteInput input = new ByteInput(bytes, 0);
+    int[] columnOffsets = new int[types.size()];
+    return () -> {
+      if (input.getPosition() == bytes.length) {
+        return null;
+      }
+      int rowCount = input.readVarInt();
+      for (int column = 0; column < columnOffsets.length; column++) {
+        columnOffsets[column] = input.getPosition();
+        input.skipBytes(input.readInt());
+      }
+      input.skipBytes(ByteInput.PADDING_BYTES);
+      Vector[] columns = new Vector[columnIndexes.length];
+      for (int i = 0; i < columns.length; i++) {
+        int column = columnIndexes[i];
+        columns[i] =
+            readVector(types.get(column), rowCount, new ByteInput(bytes, columnOffsets[column]));
+      }
+      return new Batch(rowCount, columns);
+    };
   }
 
   private static void writeVector(Vector vector, int rowCount, long[] scratch, ByteOutput output) {

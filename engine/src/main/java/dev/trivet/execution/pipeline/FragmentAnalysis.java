@@ -128,6 +128,16 @@ public final class FragmentAnalysis {
     return Integer.MAX_VALUE - filter.id();
   }
 
+  /**
+   * Returns whether this node computes all rows of {@code exchange}. Checkpoints are by task, and
+   * so prevent that.
+   */
+  boolean isLocalBroadcast(Exchange exchange) {
+    return exchange.routing() instanceof Routing.Broadcast broadcast
+        && broadcast.isLocal()
+        && Plans.listProbePath(exchange).stream().allMatch(node -> findRanges(node) == null);
+  }
+
   static boolean isExchanged(Join join, RuntimeFilter filter) {
     return filter.global() && !join.isReplicated();
   }
@@ -148,6 +158,7 @@ public final class FragmentAnalysis {
         return;
       }
       case PerBucket _ -> childLevel = Level.BUCKET;
+      case Exchange exchange when isLocalBroadcast(exchange) -> childLevel = Level.TASK;
       case Exchange exchange -> {
         List<Column> keys =
             exchange.routing() instanceof Routing.Hash hash ? hash.keys() : List.of();

@@ -210,6 +210,8 @@ public final class FragmentExecutor {
 
   Pipeline createPipeline(PlanNode node, Scope scope) {
     return switch (node) {
+      case Scan scan when scope.level == Scope.Level.TABLE_COPY ->
+          new TableCopyPipeline(this, scan, scope);
       case Scan scan -> scope.takeScan(scan).orElseGet(() -> new ScanPipeline(this, scan, scope));
       case ReadOutput read -> sinks -> transferRows(inputs.openOutput(read, scope.task), sinks);
       case Values values ->

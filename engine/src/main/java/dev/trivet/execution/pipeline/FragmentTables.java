@@ -1,16 +1,23 @@
 package dev.trivet.execution.pipeline;
 
+import dev.trivet.columnar.BatchReader;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.scan.ParallelScan;
 import dev.trivet.storage.scan.ScanFilter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A fragment's access to a worker's stored tables. */
 public interface FragmentTables {
   /** Starts reading {@code scan}. Disks serve the fragment's lowest {@code readOrder} first. */
   ParallelScan startScan(Scan scan, int[] buckets, List<ScanFilter> filters, int readOrder);
+
+  /**
+   * Returns the scan's columns of all rows of its table, unfiltered, if the node can get a copy.
+   */
+  Optional<BatchReader> openTableCopy(Scan scan);
 
   /** Returns whether a filter on {@code column} is likely to exclude whole pages. */
   boolean isClustered(Scan scan, int[] buckets, ScanColumn column);

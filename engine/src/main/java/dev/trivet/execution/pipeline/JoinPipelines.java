@@ -149,27 +149,42 @@ final class JoinPipelines {
       return build;
     }
     Scope taskScope = scope.find(Level.TASK);
-    Pipeline input = executor.prepare(broadcast.input(), taskScope);
-    executor.fork(
-        executor.getProfiler(broadcast).sinkMeter,
-        () -> input.run(executor.inputs.openSenders(broadcast.id(), taskScope.task)));
+    Pipeline rows =
+        executor.analysis.isLocalBroadcast(broadcast)
+            ? prepareLocalBroadcast(broadcast, taskScope)
+            : startBroadcast(broadcast, taskScope);
     if (taskScope.isFirstTask()) {
-      Pipeline receiver =
-          executor
-              .getProfiler(broadcast)
-              .profilePipeline(
-                  1,
-                  () ->
-                      sinks ->
-                          executor.drainReaders(
-                              executor.inputs.openReceivers(broadcast.id(), taskScope.task),
-                              sinks));
+      Pipeline receiver = executor.getProfiler(broadcast).profilePipeline(1, () -> rows);
       int userCount = executor.getLocalTaskCount() * scope.getRangeCount();
       executor.fork(
           executor.getProfiler(join).sinkMeter,
           () -> receiver.run(limitRows(join, createBuilders(join, taskScope, build, userCount))));
     }
     return build;
+  }
+
+  /** Starts sending the task's rows. Returns the rows of all tasks, which the first task runs. */
+  private Pipeline startBroadcast(Exchange broadcast, Scope taskScope) {
+    Pipeline input = executor.prepare(broadcast.input(), taskScope);
+    executor.fork(
+        executor.getProfiler(broadcast).sinkMeter,
+        () -> input.run(executor.inputs.openSenders(broadcast.id(), taskScope.task)));
+    return sinks ->
+        executor.drainReaders(executor.inputs.openReceivers(broadcast.id(), taskScope.task), sinks);
+  }
+
+  /** Like {@link #startBroadcast}, for rows that the node's first task computes alone. */
+  private Pipeline prepareLocalBroadcast(Exchange broadcast, Scope taskScope) {
+    Pipeline input = executor.prepare(broadcast.input(), taskScope.enterTableCopy(new int[0]));
+    if (!taskScope.isFirstTask()) {
+      // Each task ends one use of the input's own hash tables, although it scans no row.
+      executor.fork(() -> input.run(LaneSinks.createFullSinks(executor.getLaneCount())));
+    } else if (taskScope.task > 0) {
+      // The coordinator sums the workers' counters, so only one of them counts these rows.
+      Plans.listProbePath(broadcast.input())
+          .forEach(node -> executor.getProfiler(node).ignoreRows());
+    }
+    return input;
   }
 
   private static List<BatchSink> limitRows(Join join, List<BatchSink> sinks) {

@@ -34,6 +34,7 @@ final class OperatorProfiler {
   private final AtomicLong rangeFinishCount = new AtomicLong();
   private final AtomicLong finishCount = new AtomicLong();
   private volatile long finishNanos;
+  private volatile boolean ignoresRows;
 
   OperatorProfiler(long startNanos) {
     this.startNanos = startNanos;
@@ -49,6 +50,11 @@ final class OperatorProfiler {
       WorkMeter consumer = WorkMeter.getCurrent();
       meter.runTask(() -> pipeline.run(wrapOutputs(sinks, consumer, rangeCount)));
     };
+  }
+
+  /** Reports no rows for this node, because another worker reports the same ones. */
+  void ignoreRows() {
+    ignoresRows = true;
   }
 
   void addRows(long outputRowCount) {
@@ -77,7 +83,7 @@ final class OperatorProfiler {
 
   long readMetric(OperatorMetric metric) {
     return switch (metric) {
-      case ROW_COUNT -> rowCount.sum();
+      case ROW_COUNT -> ignoresRows ? 0 : rowCount.sum();
       case SCANNED_ROW_COUNT -> scanCounters.readRowCount().get();
       case CPU_NANOS -> meter.getCpuNanos() + sinkMeter.getCpuNanos();
       case SINK_CPU_NANOS -> sinkMeter.getCpuNanos();

@@ -44,9 +44,7 @@ final class ScanPipeline implements Pipeline {
   public void run(List<BatchSink> sinks) {
     RangeSequence ranges = scope.getRanges();
     ranges.awaitScanStart(scope.rangeIndex);
-    for (RuntimeFilter.Target target : scan.runtimeFilters()) {
-      Futures.await(getFilter(target));
-    }
+    awaitRuntimeFilters();
     executor.transferRows(
         openReaders(),
         LaneSinks.wrapEach(
@@ -128,7 +126,13 @@ final class ScanPipeline implements Pipeline {
     return buckets;
   }
 
-  private List<ScanFilter> createFilters() {
+  void awaitRuntimeFilters() {
+    for (RuntimeFilter.Target target : scan.runtimeFilters()) {
+      Futures.await(getFilter(target));
+    }
+  }
+
+  List<ScanFilter> createFilters() {
     List<ScanFilter> filters = new ArrayList<>(PredicateFilter.split(scan.filter(), columns));
     executor.analysis.createThresholdFilter(scan, columns).ifPresent(filters::add);
     for (RuntimeFilter.Target target : scan.runtimeFilters()) {

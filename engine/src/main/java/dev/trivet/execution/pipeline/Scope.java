@@ -19,6 +19,8 @@ final class Scope {
   enum Level {
     NODE,
     TASK,
+    /** The input of a local broadcast, whose scan reads a copy of its table. */
+    TABLE_COPY,
     RANGE,
     BUCKET
   }
@@ -28,7 +30,7 @@ final class Scope {
   final int[] buckets;
   final int rangeIndex;
 
-  /** One for each task. */
+  /** One for each task. That of a table copy never prefetches. */
   final ScanScheduler scanScheduler;
 
   private final IdentityHashMap<Scan, ScanPipeline> preparedScans = new IdentityHashMap<>(4);
@@ -59,11 +61,17 @@ final class Scope {
     this.ranges = ranges;
     this.rangeIndex = rangeIndex;
     scanScheduler =
-        parent == null || level == Level.TASK ? new ScanScheduler() : parent.scanScheduler;
+        parent == null || level == Level.TASK || level == Level.TABLE_COPY
+            ? new ScanScheduler()
+            : parent.scanScheduler;
   }
 
   Scope enterTask(int newTask, int[] taskBuckets) {
     return new Scope(this, Level.TASK, newTask, taskBuckets, null, 0);
+  }
+
+  Scope enterTableCopy(int[] scannedBuckets) {
+    return new Scope(this, Level.TABLE_COPY, task, scannedBuckets, null, 0);
   }
 
   Scope enterRange(RangeSequence sequence, int index, int[] rangeBuckets) {

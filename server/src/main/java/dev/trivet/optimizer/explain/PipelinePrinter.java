@@ -201,9 +201,12 @@ final class PipelinePrinter {
 
   private static String describeDistribution(Join join, boolean perBucket) {
     if (join.right() instanceof Exchange exchange) {
-      return join.isReplicated()
-          ? "replicated"
-          : exchange.routing() instanceof Routing.Gather ? "gathered" : "repartitioned";
+      return switch (exchange.routing()) {
+        case Routing.Broadcast broadcast ->
+            broadcast.isLocal() ? "replicated, from table copies" : "replicated";
+        case Routing.Gather _ -> "gathered";
+        default -> "repartitioned";
+      };
     }
     return perBucket ? "local per bucket" : "local";
   }
@@ -262,6 +265,9 @@ final class PipelinePrinter {
       return "Remote lookup" + describeKeys(lookup.hash().keys());
     }
     if (!(routing instanceof Routing.Hash hash)) {
+      if (routing instanceof Routing.Broadcast broadcast && broadcast.isLocal()) {
+        return "On each worker, from its copy of the table";
+      }
       return routing instanceof Routing.Gather ? "Gather" : "Broadcast";
     }
     String owners =
