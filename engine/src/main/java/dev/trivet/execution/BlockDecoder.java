@@ -57,7 +57,8 @@ public final class BlockDecoder implements BatchReader {
 
   /** Returns a reader of one block. */
   public static BlockDecoder open(List<DataType> types, byte[] block) {
-    return new BlockDecoder(types, 1, 0, _ -> CompletableFuture.completedFuture(block));
+    return new BlockDecoder(
+        types, block.length == 0 ? 0 : 1, 0, _ -> CompletableFuture.completedFuture(block));
   }
 
   /** Returns readers for different threads, which together decode the blocks not yet begun. */
@@ -74,7 +75,7 @@ public final class BlockDecoder implements BatchReader {
       if (next == null) {
         return null;
       }
-      byte[] block = Futures.await(next);
+      byte[] block = CompressedBlocks.decompressBlock(Futures.await(next));
       input = new ByteInput(block, 0);
       blockLength = block.length;
     }

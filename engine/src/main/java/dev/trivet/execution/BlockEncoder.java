@@ -84,7 +84,8 @@ public final class BlockEncoder implements BatchSink {
 
   /** Returns an upper bound of {@link #getReaderBytes} for one {@code block} of any encoder. */
   public static long getMaxReaderBytes(byte[] block) {
-    return 2L * block.length + (long) MAX_BATCH_VALUE_COUNT * Long.BYTES;
+    return 2L * CompressedBlocks.getOriginalLength(block)
+        + (long) MAX_BATCH_VALUE_COUNT * Long.BYTES;
   }
 
   private boolean isLarge(int batchRowCount, long stringBytes) {

@@ -54,6 +54,7 @@ public final class QueryMessages {
       @Nullable CheckpointSpec checkpoints,
       int firstBlockRowCount,
       boolean isResult,
+      boolean compressesResult,
       List<Long> releasedAttemptIds,
       QueryPriority priority,
       boolean compressesExchanges,

@@ -10,6 +10,7 @@ import dev.trivet.exchange.FragmentExchanges;
 import dev.trivet.execution.BlockDecoder;
 import dev.trivet.execution.BlockEncoder;
 import dev.trivet.execution.BlockStore;
+import dev.trivet.execution.CompressedBlocks;
 import dev.trivet.execution.ExecutionContext;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.ThreadScope;
@@ -187,7 +188,7 @@ final class FragmentAttempt implements FragmentInputs {
       List<DataType> types = Column.getTypes(request.fragment().root().outputs());
       List<BlockEncoder> encoders =
           Stream.generate(
-                  () -> new BlockEncoder(types, request.firstBlockRowCount(), this::storeBlock))
+                  () -> new BlockEncoder(types, request.firstBlockRowCount(), this::acceptBlock))
               .limit(laneCount)
               .toList();
       return LaneSinks.runAfterFinish(
@@ -199,11 +200,16 @@ final class FragmentAttempt implements FragmentInputs {
           });
     }
 
+    private void acceptBlock(byte[] block) {
+      boolean isSmall = block.length <= MAX_INLINE_BLOCK_BYTES;
+      storeBlock(
+          request.compressesResult() && !isSmall ? CompressedBlocks.compressBlock(block) : block,
+          isSmall);
+    }
+
     /** Synchronized, so that the store and its mirror have the blocks in one order. */
-    private synchronized void storeBlock(byte[] block) {
-      if (request.isResult()
-          && store.getBlockCount() == 0
-          && block.length <= MAX_INLINE_BLOCK_BYTES) {
+    private synchronized void storeBlock(byte[] block, boolean isSmall) {
+      if (request.isResult() && store.getBlockCount() == 0 && isSmall) {
         firstBlocks.put(task, block);
       }
       if (!request.mirrorNodeIds().isEmpty()) {

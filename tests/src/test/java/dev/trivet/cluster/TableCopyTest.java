@@ -32,7 +32,8 @@ class TableCopyTest {
   private static final String REPARTITION = "SET trivet.join_distribution = repartition;";
   private static final String COPIES =
       "SET trivet.forced_optimizations = 'replication, table_copies';"
-          + "SET trivet.disabled_optimizations = 'replanning, eager_aggregation, remote_lookups, hot_keys';" + "SET trivet.link_rate_factor = 0.001;";
+          + "SET trivet.disabled_optimizations = 'replanning, eager_aggregation, remote_lookups, hot_keys';"
+          + "SET trivet.link_rate_factor = 0.001;";
   private static final String UNCACHED_COPIES = COPIES + "SET trivet.buffer_cache = off;";
   private static final String COPY_OPERATOR = "from table copies";
   private static final String SNOWFLAKE_JOIN =

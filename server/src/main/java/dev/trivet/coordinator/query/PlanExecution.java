@@ -255,6 +255,10 @@ final class PlanExecution {
         beginCheckpoints(fragment, resources.workers()),
         isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
+        isLast
+            && request.load() == null
+            && ResultFetcher.favorsCompression(
+                optimized.plan(), resources.workers(), options.exchangeCompression()),
         List.copyOf(releasedAttemptIds),
         priority,
         compressesExchanges(),

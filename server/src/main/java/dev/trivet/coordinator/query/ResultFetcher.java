@@ -4,6 +4,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.execution.ThreadScope;
 import dev.trivet.execution.sort.MergingReader;
 import dev.trivet.execution.sort.RangeMerger;
@@ -12,6 +13,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.io.network.Transport;
+import dev.trivet.node.ExecutionOptions.Compression;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.StoredOutputs;
@@ -41,6 +43,15 @@ final class ResultFetcher {
 
   /** More threads would wait for the one that decodes, or outrun any client. */
   private static final int MAX_MERGE_THREAD_COUNT = 6;
+
+  /** A quarter of a core's rate, so that compression takes far less time than it saves. */
+  private static final double COMPRESSION_BYTES_PER_CORE_SECOND = 25e6;
+
+  /** On a faster link, the one thread of a merge that decodes is the limit. */
+  private static final double MAX_COMPRESSED_MERGE_BYTES_PER_SECOND = 200e6;
+
+  /** Encoding more values again would undo their compression for more than a megabyte. */
+  private static final long MAX_REENCODED_VALUE_COUNT = 100_000;
 
   private final QueryPlan plan;
   private final StoredOutput output;
@@ -72,6 +83,25 @@ final class ResultFetcher {
             .toArray();
   }
 
+  /**
+   * Returns whether the workers compress the result, all of which has to pass the coordinator's
+   * link. That is assumed to be like theirs.
+   */
+  static boolean favorsCompression(
+      QueryPlan plan, List<WorkerStatus> workers, Compression setting) {
+    if (setting != Compression.AUTO) {
+      return setting == Compression.ON;
+    }
+    double coreCount = workers.stream().mapToDouble(worker -> worker.rates().coreCount()).sum();
+    double linkRate =
+        workers.stream()
+            .mapToDouble(worker -> worker.rates().linkBytesPerSecond())
+            .max()
+            .orElseThrow();
+    return linkRate < coreCount * COMPRESSION_BYTES_PER_CORE_SECOND
+        && (plan.resultOrder().isEmpty() || linkRate < MAX_COMPRESSED_MERGE_BYTES_PER_SECOND);
+  }
+
   /** {@code rowCount} counts the rows of all tasks, before the result's offset and limit. */
   void fetchRows(long rowCount, ResultSpool spool) {
     boolean isLarge =
@@ -79,7 +109,9 @@ final class ResultFetcher {
             Math.min(rowCount, Math.max(plan.offset(), plan.limit())), batchRowCount);
     if (!plan.resultOrder().isEmpty() && tasks.length > 1) {
       mergeRows(isLarge, spool);
-    } else if (isLarge && plan.offset() == 0 && plan.limit() >= rowCount) {
+    } else if ((isLarge || rowCount * columns.size() > MAX_REENCODED_VALUE_COUNT)
+        && plan.offset() == 0
+        && plan.limit() >= rowCount) {
       copyBlocks(spool.openBlockSink(rowCount));
     } else {
       transferRows(openReaders(), spool.openSink());
@@ -116,7 +148,10 @@ final class ResultFetcher {
     for (int index = 0; index < maxBlockCount; index++) {
       for (int task : tasks) {
         if (index < output.blockCounts()[task]) {
-          CompletableFuture<byte[]> block = outputs.readBlock(output, task, index);
+          CompletableFuture<byte[]> block =
+              index == 0 && firstBlocks.containsKey(task)
+                  ? CompletableFuture.completedFuture(firstBlocks.get(task))
+                  : outputs.readBlock(output, task, index);
           pendingBlocks.add(() -> attributeErrors(task, () -> Futures.await(block)));
         }
         while (pendingBlocks.size() > maxPendingCount) {
