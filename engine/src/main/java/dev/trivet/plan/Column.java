@@ -1,5 +1,7 @@
 package dev.trivet.plan;
 
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 import dev.trivet.columnar.DataType;
 import dev.trivet.io.cpu.TimeSlice;
 import java.util.List;
@@ -8,6 +10,8 @@ import java.util.List;
  * A column of a plan, and the expression that reads it. Exactly one node of a plan defines each
  * {@code id}; {@code name} is only for display.
  */
+@JsonSerialize(using = ColumnCodec.Writer.class)
+@JsonDeserialize(using = ColumnCodec.Reader.class)
 public record Column(int id, String name, DataType type) implements Expression {
   public static List<DataType> getTypes(List<Column> columns) {
     return columns.stream().map(Column::type).toList();
