@@ -31,6 +31,9 @@ final class BlockWriter {
     /** Follows each {@link #acquireBlockBytes}, once no block is larger than {@code blockBytes}. */
     default void confirmBlockBytes(int blockBytes) {}
 
+    /** Precedes the last blocks, of which none is larger than {@code blockBytes}. */
+    default void beginLastBlocks(int blockBytes) {}
+
     void emitBlock(int target, byte[] block, boolean isLast);
   }
 
@@ -93,6 +96,11 @@ final class BlockWriter {
 
   /** Emits the remaining rows. Writers start at different targets, to load all links evenly. */
   void finish() {
+    int largestBytes = 0;
+    for (int target = 0; target < cursors.length; target++) {
+      largestBytes = Math.max(largestBytes, OVERHEAD_BYTES + getUsedBytes(target));
+    }
+    output.beginLastBlocks(largestBytes);
     for (int i = 0; i < cursors.length; i++) {
       int target = (getFirstTarget() + i) % cursors.length;
       if (getUsedBytes(target) > 0) {

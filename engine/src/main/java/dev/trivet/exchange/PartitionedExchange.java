@@ -25,6 +25,9 @@ final class PartitionedExchange implements Exchange {
     /** Whether all full blocks take the direct route. */
     private boolean isDirect;
 
+    /** Unless {@link #isDirect}, smaller blocks take the grid. */
+    private long gridLimitBytes = minDirectBlockBytes;
+
     LaneOutput(int task, int lane) {
       directOutput = directRoute.getLaneOutput(task, lane);
       gridInput = gridRelay == null ? null : gridRelay.getLaneInput(task, lane);
@@ -51,17 +54,29 @@ final class PartitionedExchange implements Exchange {
       directOutput.confirmBlockBytes(isSmall(blockBytes) ? 0 : blockBytes);
     }
 
+    /**
+     * The direct windows yield what they no longer need, or the grid has no room to merge blocks.
+     */
+    @Override
+    public void beginLastBlocks(int lastBlockBytes) {
+      if (gridRelay != null && isDirect) {
+        directOutput.confirmBlockBytes(lastBlockBytes);
+        setDirect(false, LAST_BLOCKS_BUDGET_FRACTION);
+        gridLimitBytes =
+            Math.min(
+                gridLimitBytes, gridRelay.acquireMaxMessageBytes() / MIN_BLOCKS_PER_GRID_MESSAGE);
+      }
+    }
+
     @Override
     public void emitBlock(int target, byte[] block, boolean isLast) {
       byte[] encoded = attempt.isLocalTask(target) ? block : attempt.encodeBlock(block, layout);
       emittedCount++;
-      if (isLast) {
-        setDirect(false, LAST_BLOCKS_BUDGET_FRACTION);
-      }
+
       // Only the direct route limits the number of oversized rows.
       if (gridInput != null
           && !isDirect
-          && encoded.length < minDirectBlockBytes
+          && encoded.length < gridLimitBytes
           && encoded.length <= Math.max(blockBytes, MAX_GRID_ROW_BYTES)) {
         gridInput.addBlock(encoded);
       } else {
@@ -122,6 +137,9 @@ final class PartitionedExchange implements Exchange {
   private static final int MAX_START_SHARER_COUNT = 3;
   private static final double LAST_BLOCKS_BUDGET_FRACTION = 0.125;
   private static final int MAX_GRID_ROW_BYTES = 2048;
+
+  /** A grid message costs about four direct ones: two hops, their credits, and more copies. */
+  private static final int MIN_BLOCKS_PER_GRID_MESSAGE = 5;
 
   /** An exchange takes its share only after it has filled a block of this size. */
   private static final int MAX_TRIAL_BLOCK_BYTES = 1024;

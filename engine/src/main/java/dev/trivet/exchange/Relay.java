@@ -174,7 +174,15 @@ final class Relay implements Channel {
 
   /** Adapts the message size to the budget, and returns it. Call when a buffer has become full. */
   synchronized int acquireMessageBytes() {
-    long requestedBytes = Math.min(maxMessageBytes, messageBytes * BlockWriter.GROWTH_FACTOR);
+    return requestMessageBytes(Math.min(maxMessageBytes, messageBytes * BlockWriter.GROWTH_FACTOR));
+  }
+
+  /** Like {@link #acquireMessageBytes}, without the intermediate steps. */
+  synchronized int acquireMaxMessageBytes() {
+    return requestMessageBytes(maxMessageBytes);
+  }
+
+  private int requestMessageBytes(long requestedBytes) {
     messageBytes =
         (int)
             Math.max(

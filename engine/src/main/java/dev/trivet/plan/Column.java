@@ -1,10 +1,10 @@
 package dev.trivet.plan;
 
-import tools.jackson.databind.annotation.JsonDeserialize;
-import tools.jackson.databind.annotation.JsonSerialize;
 import dev.trivet.columnar.DataType;
 import dev.trivet.io.cpu.TimeSlice;
 import java.util.List;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 /**
  * A column of a plan, and the expression that reads it. Exactly one node of a plan defines each

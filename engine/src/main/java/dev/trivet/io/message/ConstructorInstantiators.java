@@ -17,7 +17,9 @@ import tools.jackson.databind.introspect.AnnotatedConstructor;
 final class ConstructorInstantiators extends ValueInstantiators.Base {
   @Override
   public ValueInstantiator modifyValueInstantiator(
-      DeserializationConfig config, BeanDescription.Supplier description, ValueInstantiator instantiator) {
+      DeserializationConfig config,
+      BeanDescription.Supplier description,
+      ValueInstantiator instantiator) {
     return instantiator instanceof StdValueInstantiator standard
             && standard.getValueClass().isRecord()
             && standard.getWithArgsCreator() instanceof AnnotatedConstructor creator

@@ -1,6 +1,5 @@
 package dev.trivet.io.message;
 
-import tools.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -12,6 +11,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
 import tools.jackson.dataformat.smile.SmileWriteFeature;
@@ -40,10 +40,14 @@ public final class Serialization {
                   .streamWriteConstraints(
                       StreamWriteConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
                   .build())
-          .addModule(new SimpleModule() {
-@Override
-public void setupModule(SetupContext context) { context.addValueInstantiators(new ConstructorInstantiators()); }
-}).enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+          .addModule(
+              new SimpleModule() {
+                @Override
+                public void setupModule(SetupContext context) {
+                  context.addValueInstantiators(new ConstructorInstantiators());
+                }
+              })
+          .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
           .changeDefaultVisibility(checker -> checker.withIsGetterVisibility(Visibility.NONE))
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
