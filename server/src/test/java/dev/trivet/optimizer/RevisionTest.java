@@ -53,6 +53,25 @@ class RevisionTest {
   }
 
   @Test
+  void doesNotExtrapolateTheRowsOfATableCopy() {
+    OptimizedPlan plan =
+        TestPlanner.SILTMARK
+            .withSetting("forced_optimizations", "table_copies")
+            .plan("SELECT quantity, region FROM sales JOIN stores USING (store_id)");
+    Fragment last = plan.plan().fragments().getLast();
+    long[] rowCounts =
+        Plans.findNodes(last.root(), PlanNode.class).stream().mapToLong(_ -> 40).toArray();
+    FragmentProgress progress =
+        new FragmentProgress(
+            rowCounts, new long[rowCounts.length], new long[2], new long[2], new long[2]);
+    assertThat(
+            findBuild(
+                    ProgressExtrapolator.extrapolate(last, plan.plan().layout(), progress, _ -> 40))
+                .rowCount())
+        .isEqualTo(40);
+  }
+
+  @Test
   void doesNotMultiplyTheErrorsOfOverlappingJoins() {
     OptimizedPlan plan =
         TestPlanner.SILTMARK

@@ -14,10 +14,12 @@ import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.Plans;
+import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.TopBounds;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +51,7 @@ public final class ProgressExtrapolator {
   private final FragmentProgress progress;
   private final ToLongFunction<Scan> tableRowCounts;
   private final IdentityHashMap<PlanNode, Output> outputs = new IdentityHashMap<>();
+  private final Set<PlanNode> copyScans = Collections.newSetFromMap(new IdentityHashMap<>());
   private int nextNodeIndex;
   private int nextScanIndex;
 
@@ -105,6 +108,10 @@ public final class ProgressExtrapolator {
   /** Visits the nodes in the order of {@link FragmentProgress}. */
   private void addOutputs(PlanNode node, boolean isPerBucket) {
     int index = nextNodeIndex++;
+    if (node instanceof Exchange(int _, PlanNode input, Routing.Broadcast broadcast)
+        && broadcast.isLocal()) {
+      copyScans.add(Plans.listProbePath(input).getLast());
+    }
     for (PlanNode child : node.children()) {
       addOutputs(child, node instanceof PerBucket || (isPerBucket && !(node instanceof Exchange)));
     }
@@ -121,10 +128,13 @@ public final class ProgressExtrapolator {
     return switch (node) {
       case Scan scan -> {
         int index = nextScanIndex++;
-        yield new Output(
-            rowCount,
-            progress.getScanFraction(index, tableRowCounts.applyAsLong(scan)),
-            isRepresentative((double) progress.readRowCounts()[index]));
+        // A table copy has no pages whose counts would show the scan's progress.
+        yield copyScans.contains(scan)
+            ? new Output(rowCount, 1, false)
+            : new Output(
+                rowCount,
+                progress.getScanFraction(index, tableRowCounts.applyAsLong(scan)),
+                isRepresentative((double) progress.readRowCounts()[index]));
       }
       case Exchange exchange -> {
         Output sent = getOutput(exchange.input());
