@@ -58,6 +58,9 @@ public final class ErrorDeferral {
 
   public static PlanNode deferErrors(PlanContext context, PlanNode root) {
     PlanNode plan = EarlyFilters.addFilters(root);
+    // Only copies make an input larger than this, and copies of copies would grow exponentially.
+    context.setMaxCopiedInputSize(
+        Integer.getInteger("copyFactor", 2) * Plans.listNodes(plan).size());
     return new ErrorDeferral(context, plan).rewritePlan(plan);
   }
 

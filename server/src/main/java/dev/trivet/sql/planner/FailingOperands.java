@@ -44,6 +44,25 @@ public final class FailingOperands {
   }
 
   /**
+   * Returns a test that {@code comparison} is true, or undecided because of an operand that is
+   * known to fail. A join can index each of its arms.
+   */
+  Expression acceptFailures(Expression comparison) {
+    List<Expression> arms =
+        new ArrayList<>(List.of(Expressions.combineConjuncts(listMatchTests(comparison))));
+    for (Expression operand : Expressions.getChildren(comparison)) {
+      if (hasFailed(operand)) {
+        arms.add(
+            Expressions.combineConjuncts(
+                Plans.concatenate(
+                    List.of(ErrorValues.testFailure(operand)),
+                    ErrorValues.listRemainingTests(comparison, operand))));
+      }
+    }
+    return Conditions.combineDisjuncts(arms);
+  }
+
+  /**
    * Returns {@code operand} without its errors. They are NULL if it is known to fail, and otherwise
    * raise its report, which no plan catches.
    */

@@ -15,7 +15,8 @@ import java.util.Map;
 /**
  * The part of {@link ErrorDeferral} for the keys of inner joins. A row whose key fails could match
  * any row. In place of those pairs, a further branch emits it once, as an uncertain row in which
- * the other inputs' columns have its error.
+ * the other inputs' columns have its error. Inputs that are too large to copy for that branch give
+ * the pairs.
  */
 record InnerJoinDeferral(PlanContext context) {
   /** The uncertain {@code rows} on which {@code operand} fails. */
@@ -49,7 +50,26 @@ record InnerJoinDeferral(PlanContext context) {
     }
     Decorrelated joined =
         new Decorrelated(Plans.filter(rows.plan(), reportingKeys), others, rows.definitions());
-    return failingKeys.isEmpty() ? joined : applyFailingKeys(joined, failingKeys);
+    if (failingKeys.isEmpty()) {
+      return joined;
+    }
+    return context.canCopyJoinInput(joined.plan())
+        ? applyFailingKeys(joined, failingKeys)
+        : keepUndecidedPairs(joined, failingKeys);
+  }
+
+  private Decorrelated keepUndecidedPairs(Decorrelated rows, List<Expression> keys) {
+    PlanNode pairs =
+        Plans.filter(
+            rows.plan(), keys.stream().map(context.getFailingOperands()::acceptFailures).toList());
+    Column error = context.allocate("key_error", DataType.TEXT);
+    return new Decorrelated(
+        Plans.extend(
+            Plans.filter(pairs, ErrorValues.acceptFailures(rows.predicates())),
+            List.of(error),
+            List.of(ErrorValues.catchFirstError(Plans.concatenate(rows.predicates(), keys)))),
+        ErrorValues.createRowCheck(error),
+        rows.definitions());
   }
 
   private Decorrelated applyFailingKeys(Decorrelated rows, List<Expression> keys) {

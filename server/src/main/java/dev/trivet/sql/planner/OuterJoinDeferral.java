@@ -20,6 +20,9 @@ import java.util.Map;
  * matches only the pairs without an error. For each operand that fails, a mark join finds the left
  * rows with a pair that has this error and that no other conjunct rejects. What the join adds to
  * such a row has the error, also if another pair matches.
+ *
+ * <p>Each mark join reads a copy of the right input. If that is too large, the join itself emits
+ * the pairs with an error, and {@link UndecidedPairs} reduces them.
  */
 final class OuterJoinDeferral {
   private final PlanContext context;
@@ -51,6 +54,9 @@ final class OuterJoinDeferral {
     if (conjuncts.stream().noneMatch(this::hasFailingOperand)) {
       return joinMatches(join, right.plan());
     }
+    if (!context.canCopyJoinInput(right.plan())) {
+      return joinWithoutCopies(join);
+    }
     PlanNode sharedRight = context.shareUnlessRepeatable(right.plan());
     for (Expression conjunct : conjuncts) {
       listOperands(conjunct).stream()
@@ -60,9 +66,46 @@ final class OuterJoinDeferral {
     Column error = context.allocate("join_error", DataType.TEXT);
     markedLeft =
         Plans.extend(markedLeft, List.of(error), List.of(ErrorValues.selectFirstError(errors)));
-    return join.type() == JoinType.LEFT || join.type() == JoinType.SINGLE
-        ? joinValues(join, sharedRight, error)
-        : joinExistence(join, sharedRight, error);
+    if (!join.type().testsExistence()) {
+      return defineValues(join, joinMatches(join, sharedRight), error);
+    }
+    Column found = context.allocate("exists", DataType.BOOLEAN);
+    return defineExistence(
+        join, Plans.markJoin(markedLeft, sharedRight, createMatchCondition(), found), found, error);
+  }
+
+  private Decorrelated joinWithoutCopies(PlanNode.Join join) {
+    List<Expression> tests = new ArrayList<>();
+    List<Expression> failingConjuncts = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      if (ExpressionProperties.isVolatile(conjunct)) {
+        context.recordEarlyError();
+        tests.add(conjunct);
+      } else if (hasFailingOperand(conjunct) || raisesOnPairs(conjunct)) {
+        failingConjuncts.add(conjunct);
+        tests.add(
+            listOperands(conjunct).size() > 1
+                ? operands.acceptFailures(conjunct)
+                : ErrorCalls.replaceErrors(conjunct, Constant.TRUE));
+      } else {
+        tests.addAll(listMatchTests(conjunct));
+      }
+    }
+    PlanNode distinctLeft = UndecidedPairs.numberDuplicates(context, left.plan());
+    Decorrelated nullable = ErrorDeferral.prepareNullableInput(context, right);
+    Expression found = Conditions.negate(Conditions.isNull(nullable.plan().outputs().getLast()));
+    Column error = context.allocate("join_error", DataType.TEXT);
+    PlanNode pairs =
+        Plans.extend(
+            Plans.join(
+                JoinType.LEFT, distinctLeft, nullable.plan(), Expressions.combineConjuncts(tests)),
+            List.of(error),
+            List.of(Conditions.nullUnless(found, ErrorValues.catchFirstError(failingConjuncts))));
+    PlanNode reduced =
+        UndecidedPairs.reducePairs(context, join.type(), pairs, distinctLeft.outputs(), error);
+    return join.type().testsExistence()
+        ? defineExistence(join, reduced, found, error)
+        : defineValues(join, PredicatePullUp.multiply(left, nullable).withPlan(reduced), error);
   }
 
   private Decorrelated joinMatches(PlanNode.Join join, PlanNode rightPlan) {
@@ -71,8 +114,8 @@ final class OuterJoinDeferral {
         .withPlan(Plans.rejoin(join, markedLeft, nullable.plan(), createMatchCondition()));
   }
 
-  private Decorrelated joinValues(PlanNode.Join join, PlanNode rightPlan, Column error) {
-    Decorrelated rows = joinMatches(join, rightPlan);
+  private Decorrelated defineValues(PlanNode.Join join, Decorrelated rows, Column error) {
+    PlanNode rightPlan = right.plan();
     // The right columns become definitions, so the plan must have their values under other names.
     Map<Column, Column> renamed = new HashMap<>();
     rightPlan.outputs().forEach(column -> renamed.put(column, context.allocateLike(column)));
@@ -95,8 +138,8 @@ final class OuterJoinDeferral {
         definitions);
   }
 
-  private Decorrelated joinExistence(PlanNode.Join join, PlanNode rightPlan, Column error) {
-    Column found = context.allocate("exists", DataType.BOOLEAN);
+  private Decorrelated defineExistence(
+      PlanNode.Join join, PlanNode plan, Expression found, Column error) {
     Map<Column, Expression> definitions = new HashMap<>(left.definitions());
     List<Expression> predicates = new ArrayList<>(left.predicates());
     Column mark = join.mark();
@@ -107,10 +150,7 @@ final class OuterJoinDeferral {
           ErrorCalls.raiseError(
               error, join.type() == JoinType.SEMI ? found : Conditions.negate(found)));
     }
-    return new Decorrelated(
-        Plans.markJoin(markedLeft, rightPlan, createMatchCondition(), found),
-        predicates,
-        definitions);
+    return new Decorrelated(plan, predicates, definitions);
   }
 
   /** A conjunct without operands raises its error, but only on pairs that the others accept. */

@@ -36,6 +36,7 @@ public final class PlanContext {
   private OperandGuards operandGuards = OperandGuards.NONE;
   private boolean hasOmittedGuard;
   private boolean hasEarlyError;
+  private int maxCopiedInputSize;
   private FailingOperands failingOperands = new FailingOperands();
   private boolean hasSplitSharedInput;
   private int guardRequestCount;
@@ -214,6 +215,15 @@ public final class PlanContext {
     return guardsSubqueries || PlanProperties.isVolatile(plan, Set.of())
         ? shareUnlessRepeatable(plan)
         : plan;
+  }
+
+  /** Limits the operators of each join input that {@link ErrorDeferral} copies. */
+  void setMaxCopiedInputSize(int operatorCount) {
+    maxCopiedInputSize = operatorCount;
+  }
+
+  boolean canCopyJoinInput(PlanNode input) {
+    return Plans.listNodes(input).size() <= maxCopiedInputSize;
   }
 
   public void countTable() {
