@@ -32,12 +32,20 @@ plan of each input once for each input of each correction, and a plan after an e
 uses `equals`, which stops at the same object or at the first difference. In one run each on a loaded machine, statement 211 went
 from 66 s to 8 s, and statement 485, which had not finished when its run was stopped, took 19 s.
 
-Still open: the plan grows exponentially with the depth of joins whose keys fail, because each copies its input. Such statements
-take seconds on tiny tables, or give 54001 (statement 263 of seed 106, and `OpenBugsTest`). Storing the input once was not tried.
+The plan also grew exponentially with the depth of joins whose keys fail, because each copied its input, which held the copies
+of the joins below. Now a join copies an input only if it has at most twice the operators of the whole original plan. Otherwise it emits
+its undecided pairs itself: its condition becomes "the keys match, or one fails", whose arms the [join indexes](join-indexes.md) find.
+For an outer, semi or scalar join, two windows then leave one such pair for each left row (`UndecidedPairs`). That form takes time
+in proportion to the failed rows times the other input, and has no key to partition by, so the first joins keep their copies.
+
+Seed 106, whose statement 263 gave 54001, now has no wrong result in 500 statements. With the new form forced on every join,
+neither had 300 statements of seed 101. `NestedFailingKeysTest` has six forms at depth 8, and the three statements below. Those still take
+seconds, since each failing operand costs a further run. Storing the input once was not built: each use of a `Shared` node holds its own copy
+of the subplan, so planning would have stayed exponential.
 
 **Options and failures.**
 
-- Letting a failed key match every row is exact, but quadratic in a column of invalid values. It was not built.
+- Letting a failed key match every row is exact, but quadratic in a column of invalid values. It serves only large plans.
 - A wildcard key in the hash join needs a broadcast in each partitioned join, and code on the path of correct queries. It was not built.
 - The first version kept the domains that guard subqueries. Their copies multiplied with those of failing keys, and 43 of 1,200 statements
   got a further error; the ten that were read were all 54001. Now the first plan after an error has no guards.
@@ -55,8 +63,8 @@ A failed row is compared with the whole other input if an inequality or a second
 ## Cases of bug 945 from an independent test
 
 A tester (a model) ran 4,215 generated statements with failing divisions. None gave a wrong answer, and five gave 54001.
-The first statement below raises its error after 4 s, against 1.5 s in 4b242d6e. The second gives 54001, where 4b242d6e and
-PostgreSQL give 22012. The third gives 54001 with only two divisions.
+Before the fix, the first statement below raised its error after 4 s, against 1.5 s in 4b242d6e. The second gave 54001, where 4b242d6e and
+PostgreSQL give 22012. The third gave 54001 with only two divisions.
 
 ```sql
 create table z6000000_0(a int,b int,c int); copy z6000000_0 from stdin;

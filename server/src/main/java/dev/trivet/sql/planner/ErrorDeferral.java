@@ -59,8 +59,7 @@ public final class ErrorDeferral {
   public static PlanNode deferErrors(PlanContext context, PlanNode root) {
     PlanNode plan = EarlyFilters.addFilters(root);
     // Only copies make an input larger than this, and copies of copies would grow exponentially.
-    context.setMaxCopiedInputSize(
-        Integer.getInteger("copyFactor", 2) * Plans.listNodes(plan).size());
+    context.setMaxCopiedInputSize(2 * Plans.listNodes(plan).size());
     return new ErrorDeferral(context, plan).rewritePlan(plan);
   }
 
