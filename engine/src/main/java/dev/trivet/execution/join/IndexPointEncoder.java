@@ -8,7 +8,6 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.sort.KeyPrefixes;
-import dev.trivet.expression.ErrorCalls;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.kernel.BatchSlicer;
 import dev.trivet.expression.kernel.CompiledExpression;
@@ -94,7 +93,7 @@ final class IndexPointEncoder {
     try {
       encodeBatch(retriedRows.slice(batch, start, end), points, offset + start);
     } catch (TrivetException error) {
-      if (!error.getSqlState().getCode().matches(ErrorCalls.DATA_ERROR_CODES)) {
+      if (!error.getSqlState().isDataError()) {
         throw error;
       }
       TimeSlice.checkpoint();
