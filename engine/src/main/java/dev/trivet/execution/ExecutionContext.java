@@ -5,6 +5,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.cpu.CpuScheduler;
+import dev.trivet.plan.RuntimeChoices;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,6 +16,7 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
   private final TemporarySpace space;
   private final IoAccount account;
   private final int batchRowCount;
+  private final RuntimeChoices choices;
   private final Set<BlockStore> openStores = ConcurrentHashMap.newKeySet();
 
   private final CpuScheduler.Group threads;
@@ -25,12 +27,19 @@ public final class ExecutionContext implements OperatorContext, AutoCloseable {
       TemporarySpace space,
       CpuScheduler cpu,
       IoAccount account,
-      int batchRowCount) {
+      int batchRowCount,
+      RuntimeChoices choices) {
+    this.choices = choices;
     this.grant = grant;
     this.space = space;
     this.account = account;
     this.batchRowCount = batchRowCount;
     threads = cpu.openGroup(account);
+  }
+
+  @Override
+  public RuntimeChoices getChoices() {
+    return choices;
   }
 
   @Override

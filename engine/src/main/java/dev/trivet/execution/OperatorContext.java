@@ -1,6 +1,7 @@
 package dev.trivet.execution;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.plan.RuntimeChoices;
 import java.util.List;
 
 /**
@@ -20,6 +21,8 @@ public interface OperatorContext {
   default long getMaxBufferStringBytes() {
     return 896L << 20;
   }
+
+  RuntimeChoices getChoices();
 
   /** Returns the size of the largest arrays of a join table. */
   int getTablePageBytes();

@@ -34,6 +34,7 @@ public final class WorkMeter {
   private final LongAdder spilledBytes = new LongAdder();
   private final AtomicLong memoryBytes = new AtomicLong();
   private final AtomicLong peakMemoryBytes = new AtomicLong();
+  private final AtomicLong flags = new AtomicLong();
   private final Activation restorer = this::restoreMeter;
 
   public WorkMeter() {
@@ -95,6 +96,17 @@ public final class WorkMeter {
   /** {@code deltaBytes} is negative for a release. */
   public void addMemoryBytes(long deltaBytes) {
     total.peakMemoryBytes.accumulateAndGet(total.memoryBytes.addAndGet(deltaBytes), Math::max);
+  }
+
+  /** Sets bits that tell which methods the operator has used. */
+  public void addFlags(long newFlags) {
+    if ((newFlags & ~total.flags.get()) != 0) {
+      total.flags.accumulateAndGet(newFlags, (first, second) -> first | second);
+    }
+  }
+
+  public long getFlags() {
+    return flags.get();
   }
 
   /** Returns the CPU time without that of the phases. */

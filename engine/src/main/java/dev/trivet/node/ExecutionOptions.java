@@ -1,6 +1,7 @@
 package dev.trivet.node;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.plan.RuntimeChoices;
 
 /**
  * The session settings that change how workers run a plan.
@@ -16,7 +17,8 @@ public record ExecutionOptions(
     boolean usesBufferCache,
     boolean sharesFairly,
     int minDirectBlockBytes,
-    Compression exchangeCompression) {
+    Compression exchangeCompression,
+    RuntimeChoices choices) {
   /** Whether exchanges compress their blocks. */
   public enum Compression {
     /** If the plan is predicted to wait for its links; see journal/exchange-compression.md. */
@@ -38,7 +40,8 @@ public record ExecutionOptions(
           true,
           false,
           DEFAULT_MIN_DIRECT_BLOCK_BYTES,
-          Compression.AUTO);
+          Compression.AUTO,
+          RuntimeChoices.DEFAULT);
 
   public ExecutionOptions limitGrant(long maxGrantBytes) {
     return new ExecutionOptions(
@@ -47,7 +50,8 @@ public record ExecutionOptions(
         usesBufferCache,
         sharesFairly,
         minDirectBlockBytes,
-        exchangeCompression);
+        exchangeCompression,
+        choices);
   }
 
   public long getGrantBytes() {

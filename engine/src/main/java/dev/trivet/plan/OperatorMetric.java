@@ -15,6 +15,8 @@ public enum OperatorMetric {
   SENT_BYTES,
   SPILLED_BYTES,
   PEAK_MEMORY_BYTES,
+  /** The flag of each {@link RuntimeChoices.Choice} that was used. Its sum is the union. */
+  CHOICE_FLAGS,
   /** When a lane last ended its output, from the attempt's start; 0 if none has. */
   FINISH_NANOS
 }

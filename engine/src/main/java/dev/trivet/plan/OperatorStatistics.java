@@ -51,7 +51,10 @@ public final class OperatorStatistics {
 
   private void addWorker(String nodeId, long[] values) {
     for (int metric = 0; metric < METRIC_COUNT; metric++) {
-      sums[metric] += values[metric];
+      sums[metric] =
+          metric == OperatorMetric.CHOICE_FLAGS.ordinal()
+              ? sums[metric] | values[metric]
+              : sums[metric] + values[metric];
       if (workerCount == 0 || values[metric] > maximums[metric]) {
         maximums[metric] = values[metric];
         maximumNodeIds[metric] = nodeId;

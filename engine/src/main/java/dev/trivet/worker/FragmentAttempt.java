@@ -96,7 +96,13 @@ final class FragmentAttempt implements FragmentInputs {
     // The exchanges close first, because their reservation is in the grant that the context
     // releases.
     try (ExecutionContext context =
-            new ExecutionContext(grant, worker.space, worker.cpu, account, batchRowCount);
+            new ExecutionContext(
+                grant,
+                worker.space,
+                worker.cpu,
+                account,
+                batchRowCount,
+                request.options().choices());
         exchanges) {
       ThreadScope threads = query.beginAttempt(request.attemptId(), end, monitoring);
       worker.preemptor.addAttempt(

@@ -9,6 +9,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Sizing;
+import dev.trivet.plan.RuntimeChoices;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class TestOperatorContext implements OperatorContext {
   private final int batchRowCount;
   private final MemoryPool pool;
   private long maxBufferStringBytes = OperatorContext.super.getMaxBufferStringBytes();
+  private RuntimeChoices choices = RuntimeChoices.DEFAULT;
   private int spillFileCount;
   private int openSpillFileCount;
 
@@ -35,6 +37,15 @@ public final class TestOperatorContext implements OperatorContext {
 
   public void setMaxBufferStringBytes(long bytes) {
     maxBufferStringBytes = bytes;
+  }
+
+  public void setChoices(RuntimeChoices newChoices) {
+    choices = newChoices;
+  }
+
+  @Override
+  public RuntimeChoices getChoices() {
+    return choices;
   }
 
   @Override

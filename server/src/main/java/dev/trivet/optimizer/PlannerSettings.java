@@ -4,6 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.RowCountFactor;
+import dev.trivet.plan.RuntimeChoices;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -132,6 +133,14 @@ public record PlannerSettings(
     BUSHY_JOINS,
     /** Indexing a build side by the inequalities and disjunctions of the join condition. */
     JOIN_INDEXES,
+    /** Indexing a lookup join's rows directly by their dense keys. */
+    ARRAY_TABLES,
+    /** Storing a lookup join's rows in few bytes, without the key bits that locate them. */
+    COMPACT_TABLES,
+    /** Leaving a lookup join's unmatched rows in the batch for the next join to drop. */
+    LOOKUP_CHAINS,
+    /** Emitting the strings of a small join table as dictionary codes. */
+    PAYLOAD_DICTIONARIES,
     /** Ending a fragment between two joins, to free the memory of its hash tables. */
     STORED_BOUNDARIES,
     /** Repartitioning by disk rate in a plan that spills, or that stores outputs on disk. */
@@ -158,6 +167,17 @@ public record PlannerSettings(
     CTE_INLINING,
     EAGER_AGGREGATION,
     LATE_LOOKUPS
+  }
+
+  /** Returns the restrictions of the optimizations that workers decide. */
+  public RuntimeChoices getRuntimeChoices() {
+    return new RuntimeChoices(findChoices(disabledOptimizations), findChoices(forcedOptimizations));
+  }
+
+  private static Set<RuntimeChoices.Choice> findChoices(Set<Optimization> optimizations) {
+    return Arrays.stream(RuntimeChoices.Choice.values())
+        .filter(choice -> optimizations.contains(Optimization.valueOf(choice.name())))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public boolean forces(Optimization optimization) {
@@ -195,6 +215,10 @@ public record PlannerSettings(
                 Optimization.CHECKPOINTS,
                 Optimization.JOIN_INDEXES,
                 Optimization.TABLE_COPIES,
+                Optimization.ARRAY_TABLES,
+                Optimization.COMPACT_TABLES,
+                Optimization.LOOKUP_CHAINS,
+                Optimization.PAYLOAD_DICTIONARIES,
                 Optimization.SEMI_JOIN_REDUCTION,
                 Optimization.PARTITION_SPLITTING,
                 Optimization.PARTITION_REUSE,

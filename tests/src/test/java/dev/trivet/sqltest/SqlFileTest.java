@@ -49,10 +49,17 @@ final class SqlFileTest {
               "left_deep", "repartition", "on", 0, 5, "checkpoints, range_filters, join_indexes"),
           new PlanShape("right_deep", "auto", "on", 1, 1),
           new PlanShape("balanced", "auto", "on", 0, 6, "replication, table_copies"),
-          new PlanShape("right_deep", "repartition", "off", 0, 8192),
-          new PlanShape("segmented_by_memory", "auto", "off", 0, 3, "checkpoints"),
+          new PlanShape("right_deep", "repartition", "off", 0, 8192).withDisabled("array_tables"),
+          new PlanShape(
+              "segmented_by_memory",
+              "auto",
+              "off",
+              0,
+              3,
+              "checkpoints, array_tables, lookup_chains, payload_dictionaries"),
           new PlanShape("segmented_by_memory", "repartition", "on", 1, 2048),
-          new PlanShape("materialize_all", "auto", "on", 0, 10),
+          new PlanShape("materialize_all", "auto", "on", 0, 10)
+              .withDisabled("array_tables, compact_tables, lookup_chains, payload_dictionaries"),
           new PlanShape("materialize_all", "repartition", "off", 1, 2));
 
   private static InProcessCluster cluster;
@@ -64,10 +71,32 @@ final class SqlFileTest {
       String filters,
       long memoryBytes,
       int batchRowCount,
-      String forcedOptimizations) {
+      String forcedOptimizations,
+      String disabledOptimizations) {
+    PlanShape(
+        String strategy,
+        String distribution,
+        String filters,
+        long memoryBytes,
+        int batchRowCount,
+        String forced) {
+      this(strategy, distribution, filters, memoryBytes, batchRowCount, forced, "");
+    }
+
     PlanShape(
         String strategy, String distribution, String filters, long memoryBytes, int batchRowCount) {
       this(strategy, distribution, filters, memoryBytes, batchRowCount, "");
+    }
+
+    PlanShape withDisabled(String disabled) {
+      return new PlanShape(
+          strategy,
+          distribution,
+          filters,
+          memoryBytes,
+          batchRowCount,
+          forcedOptimizations,
+          disabled);
     }
 
     Connection connect() throws SQLException {
@@ -76,10 +105,17 @@ final class SqlFileTest {
           """
           SET trivet.strategy = %s; SET trivet.join_distribution = %s; SET trivet.runtime_filters = %s;
           SET trivet.query_memory_bytes = %d; SET trivet.batch_row_count = %d;
-          SET trivet.forced_optimizations = '%s'; SET statement_timeout = '60s'; SET TIME ZONE 'UTC'
+          SET trivet.forced_optimizations = '%s'; SET statement_timeout = '60s'; SET TIME ZONE 'UTC';
+          SET trivet.disabled_optimizations = '%s'
           """
               .formatted(
-                  strategy, distribution, filters, memoryBytes, batchRowCount, forcedOptimizations);
+                  strategy,
+                  distribution,
+                  filters,
+                  memoryBytes,
+                  batchRowCount,
+                  forcedOptimizations,
+                  disabledOptimizations);
       assertThat(SqlFile.execute(connection, settings)).isEmpty();
       return connection;
     }

@@ -47,8 +47,18 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
           case 3 -> settings.hashCode() % 2 == 0 ? "remote_lookups" : "remote_lookups, checkpoints";
           default -> settings.hashCode() % 2 == 0 ? "" : "replication, table_copies";
         };
+    String tableSetting =
+        switch (Math.floorMod(settings.hashCode(), 7)) {
+          case 0, 1 -> "SET trivet.disabled_optimizations = 'array_tables'";
+          case 2 -> "SET trivet.disabled_optimizations = 'array_tables, compact_tables'";
+          default -> "RESET trivet.disabled_optimizations";
+        };
+    if (settings.hashCode() % 3 == 0) {
+      forced += ", array_tables, lookup_chains, payload_dictionaries";
+    }
     return Stream.concat(
-            settings.stream(), Stream.of("SET trivet.forced_optimizations = '" + forced + "'"))
+            settings.stream(),
+            Stream.of(tableSetting, "SET trivet.forced_optimizations = '" + forced + "'"))
         .toList();
   }
 

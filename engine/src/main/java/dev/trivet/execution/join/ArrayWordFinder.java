@@ -2,30 +2,25 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads an {@link ArrayTable}, with one pass over the batch for each page that it touches. */
+/** Reads a {@link CellTable} that is an array. */
 final class ArrayWordFinder implements WordFinder {
-  private static final VarHandle LONG_VIEW =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-  private final ArrayTable table;
+  private final CellPages cells;
+  private final long minimumCode;
   private final JoinSpec spec;
-  private final CellLocator locator;
 
   /** Null for a single key of a long type, whose values locate the cells without being coded. */
   private final @Nullable KeyCoder coder;
 
-  private final long[][] words = {new long[0]};
+  private int[] addresses = new int[0];
+  private long[][] words;
 
-  ArrayWordFinder(ArrayTable table) {
-    this.table = table;
+  ArrayWordFinder(CellTable table) {
+    cells = table.cells();
+    minimumCode = table.minimumCode();
     spec = table.getSpec();
-    locator = new CellLocator(table.layout);
+    words = new long[spec.wordCount][0];
     KeyFormat keys = spec.keyFormat;
     boolean isSingleLong =
         keys.fields.size() == 1 && keys.hashBits == 0 && keys.fields.getFirst().type().isLong();
@@ -35,49 +30,37 @@ final class ArrayWordFinder implements WordFinder {
   @Override
   public long[][] findWords(Batch batch) {
     int count = batch.rowCount();
-    int shift = spec.getMatchBit();
-    locateCells(batch);
-    if (table.pages.length == 1) {
-      readCells(table.pages[0], locator.getPageOffsets(), count, shift, words[0]);
-      return words;
+    if (addresses.length < count) {
+      addresses = new int[Math.max(count, 2 * addresses.length)];
+      words = new long[words.length][addresses.length];
     }
-    Arrays.fill(words[0], 0, count, 0);
-    for (int page = 0; page < table.pages.length; page++) {
-      if (locator.selectPage(page)) {
-        mergeCells(table.pages[page], locator.getPageOffsets(), count, shift, words[0]);
-      }
+    findAddresses(batch);
+    int page = cells.findCommonPage(addresses, count);
+    for (int word = 0; word < words.length; word++) {
+      int shift = word == 0 ? cells.format.matchBit : 0;
+      cells.readWords(page, addresses, count, word, shift, words[word]);
     }
     return words;
   }
 
-  /** Selects the cells, and an array for their words. */
-  private void locateCells(Batch batch) {
+  private void findAddresses(Batch batch) {
     int count = batch.rowCount();
     if (coder != null) {
-      words[0] = coder.encode(batch);
-      locator.selectCells(words[0], 0, count);
+      cells.computeAddresses(coder.encode(batch), minimumCode, count, addresses);
       return;
     }
     LongVector keys = (LongVector) batch.getColumn(spec.probeKeyIndexes[0]);
-    locator.selectCells(keys.values(), spec.keyFormat.fields.getFirst().domain().minimum(), count);
+    long minimum = spec.keyFormat.fields.getFirst().domain().minimum() + minimumCode;
+    cells.computeAddresses(keys.values(), minimum, count, addresses);
     boolean[] nulls = keys.nulls();
     if (nulls != null) {
-      locator.deselectCells(nulls);
-    }
-    if (words[0].length < count) {
-      words[0] = new long[locator.getPageOffsets().length];
+      clearAddresses(nulls, count, addresses);
     }
   }
 
-  private static void readCells(byte[] page, int[] offsets, int count, int shift, long[] output) {
+  private static void clearAddresses(boolean[] flags, int count, int[] addresses) {
     for (int i = 0; i < count; i++) {
-      output[i] = (long) LONG_VIEW.get(page, offsets[i]) << shift;
-    }
-  }
-
-  private static void mergeCells(byte[] page, int[] offsets, int count, int shift, long[] output) {
-    for (int i = 0; i < count; i++) {
-      output[i] |= (long) LONG_VIEW.get(page, offsets[i]) << shift;
+      addresses[i] &= (flags[i] ? 1 : 0) - 1;
     }
   }
 }

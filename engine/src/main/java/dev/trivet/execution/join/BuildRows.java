@@ -49,13 +49,13 @@ final class BuildRows {
   /** Adds rows that are packed by the spec's build layout, with their codes. */
   void add(Batch packed) {
     int count = packed.rowCount();
-    extendCodeRange(((LongVector) packed.getColumn(0)).values(), count);
     if (stringColumns.length > 0) {
       storeStrings(packed);
     }
     for (int start = 0, end; start < count; start = end) {
       RowChunk chunk = RowChunk.getOpenChunk(chunks, spec.wordCount);
       end = Math.min(count, start + chunk.getFreeRowCount());
+      extendCodeRange(((LongVector) packed.getColumn(0)).values(), start, end, chunk);
       appendRows(packed, start, end, chunk);
     }
     rowCount.addAndGet(count);
@@ -174,16 +174,18 @@ final class BuildRows {
     }
   }
 
-  private void extendCodeRange(long[] firstWords, int count) {
+  private void extendCodeRange(long[] firstWords, int start, int end, RowChunk chunk) {
     int shift = Long.numberOfLeadingZeros(spec.codeMask);
-    long minimum = minimumCode;
-    long maximum = maximumCode;
-    for (int row = 0; row < count; row++) {
+    long minimum = chunk.minimumCode;
+    long maximum = chunk.maximumCode;
+    for (int row = start; row < end; row++) {
       long code = (firstWords[row] << shift) >> shift;
       minimum = Math.min(minimum, code & Long.MAX_VALUE);
       maximum = Math.max(maximum, code);
     }
-    minimumCode = minimum;
-    maximumCode = maximum;
+    chunk.minimumCode = minimum;
+    chunk.maximumCode = maximum;
+    minimumCode = Math.min(minimumCode, minimum);
+    maximumCode = Math.max(maximumCode, maximum);
   }
 }

@@ -2,6 +2,7 @@ package dev.trivet.execution.join;
 
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.SpillPartitions;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class BuildSide {
   private final AtomicInteger tableUserCount = new AtomicInteger(1);
   private final AtomicInteger fileUserCount = new AtomicInteger(1);
   private volatile @Nullable BuildTable table;
+  private volatile @Nullable PayloadDictionaries dictionaries;
 
   BuildSide(
       BuildTable table,
@@ -30,6 +32,7 @@ public final class BuildSide {
     this.residentCount = residentCount;
     this.depth = depth;
     this.rowCount = rowCount;
+    dictionaries = table instanceof JoinTable rows ? new PayloadDictionaries(rows, memory) : null;
   }
 
   /** Adds users. Each one is a {@link ProbeGroup} that will finish, or a call of release. */
@@ -77,9 +80,15 @@ public final class BuildSide {
     return current;
   }
 
+  /** Valid only while {@link #getTable} returns a {@link JoinTable}. */
+  PayloadDictionaries getDictionaries() {
+    return Objects.requireNonNull(dictionaries);
+  }
+
   void releaseTable() {
     if (tableUserCount.decrementAndGet() == 0) {
       table = null;
+      dictionaries = null;
       memory.close();
     }
   }

@@ -1,7 +1,7 @@
 package dev.trivet.execution.join;
 
 /** The immutable, resident rows of a join's build side. */
-sealed interface BuildTable permits ArrayTable, JoinTable {
+sealed interface BuildTable permits CellTable, JoinTable {
   JoinSpec getSpec();
 
   long getRetainedBytes();

@@ -9,6 +9,7 @@ import java.util.function.IntConsumer;
  *
  * @param keyIndex the output column that is a key of the next join, of a long type; it is set to
  *     NULL in each unmatched row
+ * @param minMatchFraction a batch with fewer matches is filtered as usual
  * @param onUnmatchedRows receives the number of such rows after each batch that had any
  */
-public record ChainLink(int keyIndex, IntConsumer onUnmatchedRows) {}
+public record ChainLink(int keyIndex, double minMatchFraction, IntConsumer onUnmatchedRows) {}

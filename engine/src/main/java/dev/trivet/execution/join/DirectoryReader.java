@@ -71,7 +71,7 @@ final class DirectoryReader {
     }
   }
 
-  private static void computeEntryIndexes(int[] slots, int count, int[] output) {
+  static void computeEntryIndexes(int[] slots, int count, int[] output) {
     for (int i = 0; i < count; i++) {
       output[i] = slots[i] >>> RankDirectory.ENTRY_SHIFT;
     }

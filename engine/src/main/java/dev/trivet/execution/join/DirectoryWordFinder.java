@@ -2,19 +2,24 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 
-/** Reads a {@link JoinTable} with unique codes, once for each run of equal codes. */
+/** Reads a table that has a directory and unique codes, once for each run of equal codes. */
 final class DirectoryWordFinder implements WordFinder {
+  /** Outputs the result of {@link WordFinder#findWords} for key codes. */
+  interface CodeReader {
+    void findWords(long[] codes, int count, long[][] output);
+  }
+
   private final KeyCoder coder;
-  private final RowFinder finder;
+  private final CodeReader reader;
   private final CodeRuns runs = new CodeRuns();
   private long[][] foundWords;
   private final long[][] expandedWords;
 
-  DirectoryWordFinder(JoinTable table) {
-    coder = new KeyCoder(table.getSpec(), table.getSpec().probeKeyIndexes);
-    finder = new RowFinder(table);
-    foundWords = new long[table.words.wordCount][0];
-    expandedWords = new long[table.words.wordCount][0];
+  DirectoryWordFinder(JoinSpec spec, CodeReader reader) {
+    this.reader = reader;
+    coder = new KeyCoder(spec, spec.probeKeyIndexes);
+    foundWords = new long[spec.wordCount][0];
+    expandedWords = new long[spec.wordCount][0];
   }
 
   @Override
@@ -40,7 +45,7 @@ final class DirectoryWordFinder implements WordFinder {
     if (foundWords[0].length < count) {
       foundWords = new long[foundWords.length][Math.min(2 * count, codes.length)];
     }
-    finder.findWords(codes, count, foundWords);
+    reader.findWords(codes, count, foundWords);
     return foundWords;
   }
 }

@@ -71,7 +71,7 @@ final class HybridBuild {
     }
     spilled.finish();
     BuildInput input = BuildInput.takeRows(spec, getResidentRows());
-    BuildTable table = ArrayTableBuilder.tryBuild(spec, input, team, memory);
+    BuildTable table = CellTableBuilder.tryBuild(spec, input, team, memory, context.getChoices());
     if (table == null) {
       table = TableBuilder.build(spec, input, team);
     }

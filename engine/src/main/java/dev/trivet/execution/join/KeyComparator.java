@@ -2,10 +2,12 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.FlagSelector;
 import java.util.Arrays;
 
 /** Compares the hashed string keys of (probe row, build row) pairs, without copying them. */
 final class KeyComparator {
+  private final FlagSelector selector = new FlagSelector();
   private final JoinSpec spec;
   private final WordGatherer gatherer;
   private final StringCursor cursor;
@@ -33,7 +35,7 @@ final class KeyComparator {
       ByteStringVector strings = (ByteStringVector) probe.getColumn(key.probeIndex());
       cursor.compareColumn(key.stringIndex(), strings, probeRows, flags);
     }
-    int matchCount = RowFinder.compactFlags(flags, count);
+    int matchCount = selector.compactFlags(flags, count);
     for (int i = 0; matchCount < count && i < matchCount; i++) {
       probeRows[i] = probeRows[flags[i]];
       buildRows[i] = buildRows[flags[i]];

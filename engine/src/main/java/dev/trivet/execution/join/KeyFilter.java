@@ -2,6 +2,7 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.execution.LaneTeam;
@@ -101,6 +102,7 @@ public final class KeyFilter {
   /** Returns a filter for one scan, whose key columns are at {@code columnIndexes}. */
   public ScanFilter bind(List<DataType> types, int[] columnIndexes) {
     KeyHasher hasher = createHasher(types);
+    FlagSelector selector = new FlagSelector();
     return new ScanFilter() {
       @Override
       public int[] getColumnIndexes() {
@@ -121,7 +123,7 @@ public final class KeyFilter {
                 : ((LongVector) columns.getColumn(0)).values();
         rehashIfShort(keys, columns.rowCount());
         keySet.testKeys(keys, columns.rowCount(), selection);
-        return RowFinder.compactFlags(selection, columns.rowCount());
+        return selector.compactFlags(selection, columns.rowCount());
       }
 
       @Override

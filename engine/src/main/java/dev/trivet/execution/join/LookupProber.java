@@ -2,6 +2,7 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.FlagSelector;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.kernel.CompiledFilter;
 import dev.trivet.plan.JoinType;
@@ -13,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * once, in their order.
  */
 final class LookupProber {
-  /** With fewer matches, the unmatched rows cost the next join more than removing them does. */
-  private static final double MIN_CHAINED_MATCH_FRACTION = 0.6;
-
   private final JoinType type;
   private final int matchBit;
   private final WordFinder finder;
@@ -23,13 +21,13 @@ final class LookupProber {
   private final LookupProjector projector;
   private final @Nullable ChainLink link;
   private final BatchSink downstream;
+  private final FlagSelector selector = new FlagSelector();
   private int[] selection = new int[0];
   private int[] residualSelection = new int[0];
 
   private record Residual(LookupProjector projector, CompiledFilter filter) {}
 
-  private LookupProber(
-      JoinSpec spec, WordFinder finder, @Nullable ChainLink link, BatchSink downstream) {
+  LookupProber(JoinSpec spec, WordFinder finder, @Nullable ChainLink link, BatchSink downstream) {
     this.link = link;
     this.finder = finder;
     this.downstream = downstream;
@@ -48,12 +46,12 @@ final class LookupProber {
   static @Nullable LookupProber tryCreate(
       JoinSpec spec, BuildTable table, @Nullable ChainLink link, BatchSink downstream) {
     return switch (table) {
-      case ArrayTable array -> new LookupProber(spec, new ArrayWordFinder(array), link, downstream);
+      case CellTable cells -> new LookupProber(spec, WordFinder.create(cells), link, downstream);
       case JoinTable rows -> {
         // Without a payload, a direct directory decides the join, and no row need be read.
         boolean readsRows = !rows.directory.isDirect() || !spec.payloadColumns.isEmpty();
         yield spec.allowsLookup && rows.hasUniqueCodes() && readsRows
-            ? new LookupProber(spec, new DirectoryWordFinder(rows), link, downstream)
+            ? new LookupProber(spec, WordFinder.create(rows), link, downstream)
             : null;
       }
     };
@@ -67,7 +65,7 @@ final class LookupProber {
       downstream.accept(projector.projectOuterRows(batch, words));
       return;
     }
-    if (link != null && canDeferSelection(matchCount, rowCount)) {
+    if (link != null && canDeferSelection(link, matchCount, rowCount)) {
       downstream.accept(projector.projectChainedRows(batch, words, link.keyIndex()));
       link.onUnmatchedRows().accept(rowCount - matchCount);
       return;
@@ -77,7 +75,7 @@ final class LookupProber {
       if (selection.length < rowCount) {
         selection = new int[words[0].length];
       }
-      selectRows(words[0], rowCount, matchBit, type == JoinType.ANTI, selection);
+      selectRows(words[0], rowCount);
     }
     if (residual != null && count > 0) {
       count = retainRows(residual, batch, words, count);
@@ -87,11 +85,11 @@ final class LookupProber {
     }
   }
 
-  private boolean canDeferSelection(int matchCount, int rowCount) {
+  private boolean canDeferSelection(ChainLink link, int matchCount, int rowCount) {
     return residual == null
         && type != JoinType.ANTI
         && matchCount < rowCount
-        && matchCount >= MIN_CHAINED_MATCH_FRACTION * rowCount;
+        && matchCount >= link.minMatchFraction() * rowCount;
   }
 
   /** Narrows the {@code count} selected rows to those that satisfy {@code condition}. */
@@ -128,12 +126,13 @@ final class LookupProber {
     return (int) count;
   }
 
-  private static void selectRows(
-      long[] firstWords, int rowCount, int matchBit, boolean selectsUnmatched, int[] output) {
-    int inversion = selectsUnmatched ? 1 : 0;
-    for (int row = 0, count = 0; row < rowCount; row++) {
-      output[count] = row;
-      count += ((int) (firstWords[row] >>> matchBit) & 1) ^ inversion;
+  private void selectRows(long[] firstWords, int rowCount) {
+    byte[] flags = selector.getFlags(rowCount);
+    long inversion = type == JoinType.ANTI ? 1 : 0;
+    int shift = matchBit;
+    for (int row = 0; row < rowCount; row++) {
+      flags[row] = (byte) (((firstWords[row] >>> shift) & 1) ^ inversion);
     }
+    int _ = selector.selectRows(rowCount, selection);
   }
 }

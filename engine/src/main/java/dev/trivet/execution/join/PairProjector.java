@@ -7,8 +7,12 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.columnar.VectorGatherer;
+import dev.trivet.execution.join.PayloadDictionaries.CodedColumn;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.RuntimeChoices;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,7 @@ final class PairProjector {
   private final ColumnSources sources;
   private final VectorGatherer[] gatherers;
   private final PayloadReader payload;
+  private IntFunction<List<CodedColumn>> codedColumnFinder = _ -> List.of();
 
   PairProjector(JoinSpec spec, JoinTable table, ColumnSources sources) {
     this.table = table;
@@ -34,6 +39,14 @@ final class PairProjector {
     gatherers = new VectorGatherer[sources.columns.size()];
     Arrays.setAll(gatherers, _ -> new VectorGatherer());
     payload = new PayloadReader(spec, table);
+  }
+
+  /** Lets the projector emit build strings as codes, once {@code dictionaries} has them. */
+  void useDictionaries(PayloadDictionaries dictionaries, RuntimeChoices choices) {
+    int[] stringIndexes = table.getSpec().stringIndexes;
+    if (Arrays.stream(sources.payloadIndexes).anyMatch(i -> i >= 0 && stringIndexes[i] >= 0)) {
+      codedColumnFinder = rowCount -> dictionaries.findColumns(rowCount, choices);
+    }
   }
 
   /**
@@ -92,6 +105,7 @@ final class PairProjector {
   private Batch projectPairs(
       Batch probe, int @Nullable [] probeRows, int[] buildRows, int count, boolean mayBeMissing) {
     if (sources.readsPayload) {
+      payload.setCodedColumns(codedColumnFinder.apply(count));
       payload.load(buildRows, count, mayBeMissing);
     }
     Vector[] output = new Vector[sources.probeIndexes.length];

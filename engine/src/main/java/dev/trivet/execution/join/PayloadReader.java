@@ -7,7 +7,10 @@ import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
+import dev.trivet.execution.join.PayloadDictionaries.CodedColumn;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns rows of a {@link JoinTable} back into columns. Row -1 stands for a row of NULLs. */
 final class PayloadReader {
@@ -22,6 +25,8 @@ final class PayloadReader {
   private int[] rows = new int[0];
   private boolean hasMissingRows;
   private boolean areStringsCached;
+  private List<CodedColumn> codedColumns = List.of();
+  private long[] codes = new long[0];
 
   PayloadReader(JoinSpec spec, JoinTable table) {
     this.spec = spec;
@@ -32,6 +37,11 @@ final class PayloadReader {
     strings = new BytesVectorBuilder[spec.buildLayout.getStringCount()];
     Arrays.setAll(strings, _ -> new BytesVectorBuilder());
     nulls = new boolean[spec.payloadColumns.size()][0];
+  }
+
+  /** Makes later loads return strings as codes of {@code columns}, unless there are none. */
+  void setCodedColumns(List<CodedColumn> columns) {
+    codedColumns = columns;
   }
 
   /** Selects the rows that {@link #readColumn} returns, and invalidates its earlier results. */
@@ -49,6 +59,10 @@ final class PayloadReader {
     }
     if (strings.length > 0) {
       cursor.selectRecords(words[words.length - 1], count);
+    }
+    if (!codedColumns.isEmpty()) {
+      codes = codes.length < count ? new long[words[0].length] : codes;
+      computeCodes(newRows, count, codes);
     }
     packed = new Batch(count, columns);
     rows = newRows;
@@ -69,6 +83,9 @@ final class PayloadReader {
 
   Vector readColumn(int payloadIndex) {
     int stringIndex = spec.stringIndexes[payloadIndex];
+    if (stringIndex >= 0 && !codedColumns.isEmpty()) {
+      return readCodes(payloadIndex, codedColumns.get(stringIndex));
+    }
     if (stringIndex >= 0 && !areStringsCached) {
       cursor.prefetchRecords();
       areStringsCached = true;
@@ -81,15 +98,34 @@ final class PayloadReader {
       return vector;
     }
     return switch (vector) {
-      case LongVector longs -> new LongVector(longs.values(), markMissing(payloadIndex, vector));
+      case LongVector longs ->
+          new LongVector(longs.values(), markMissing(payloadIndex, vector.nulls()));
       case DictionaryVector coded ->
           new DictionaryVector(
-              coded.codes(), coded.dictionary(), markMissing(payloadIndex, vector));
+              coded.codes(), coded.dictionary(), markMissing(payloadIndex, vector.nulls()));
       case BytesVector flat -> flat;
     };
   }
 
-  private boolean[] markMissing(int payloadIndex, Vector vector) {
+  private static void computeCodes(int[] rows, int count, long[] codes) {
+    for (int i = 0; i < count; i++) {
+      codes[i] = rows[i] + 1L;
+    }
+  }
+
+  private Vector readCodes(int payloadIndex, CodedColumn column) {
+    boolean[] entryNulls = column.entryNulls();
+    if (!hasMissingRows && entryNulls == null) {
+      return new DictionaryVector(codes, column.dictionary(), null);
+    }
+    boolean[] flags = markMissing(payloadIndex, null);
+    for (int i = 0; entryNulls != null && i < packed.rowCount(); i++) {
+      flags[i] = entryNulls[rows[i] + 1];
+    }
+    return new DictionaryVector(codes, column.dictionary(), flags);
+  }
+
+  private boolean[] markMissing(int payloadIndex, boolean @Nullable [] stored) {
     int count = packed.rowCount();
     if (nulls[payloadIndex].length < count) {
       nulls[payloadIndex] = new boolean[words[0].length];
@@ -98,7 +134,6 @@ final class PayloadReader {
     for (int i = 0; i < count; i++) {
       output[i] = rows[i] < 0;
     }
-    boolean[] stored = vector.nulls();
     for (int i = 0; stored != null && i < count; i++) {
       output[i] |= stored[i];
     }

@@ -124,6 +124,7 @@ public final class ProbeGroup {
       if (lookupProber == null) {
         JoinTable table = (JoinTable) build.getTable();
         tableProber = new TableProber(spec, table, buildMatches, context, downstream);
+        tableProber.useDictionaries(build.getDictionaries());
       }
       spiller = build.hasSpilled() ? new ProbeSpiller() : null;
     }

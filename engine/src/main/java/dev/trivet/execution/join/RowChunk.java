@@ -23,6 +23,11 @@ final class RowChunk {
   final int wordCount;
   int rowCount;
 
+  /** Bounds of the codes of the rows that can match. They are unknown if the minimum is greater. */
+  long minimumCode = Long.MAX_VALUE;
+
+  long maximumCode = -1;
+
   /** Creates an empty chunk with room for at least one row of {@code wordCount} words. */
   RowChunk(int wordCount) {
     this.wordCount = wordCount;

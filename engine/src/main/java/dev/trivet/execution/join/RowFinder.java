@@ -1,5 +1,7 @@
 package dev.trivet.execution.join;
 
+import dev.trivet.columnar.FlagSelector;
+
 /**
  * Looks up batches of key codes in a {@link JoinTable}, for one thread.
  *
@@ -11,6 +13,7 @@ final class RowFinder {
   private final DirectoryReader directory;
   private final WordGatherer gatherer;
   private final CodeRuns runs = new CodeRuns();
+  private final FlagSelector selector = new FlagSelector();
   private int[] starts = new int[0];
   private int[] ends = new int[0];
   private long[] scratch = new long[0];
@@ -59,7 +62,7 @@ final class RowFinder {
       clearMismatches(scratch, table.codeMask, codes, count, starts, ends);
     }
     if (table.summary.hasSharedRows()) {
-      findSharedRanges(codes, compactFlags(sharedIndexes, count), findsFirstMatch);
+      findSharedRanges(codes, selector.compactFlags(sharedIndexes, count), findsFirstMatch);
     }
   }
 
@@ -78,7 +81,7 @@ final class RowFinder {
     }
     flagMatches(firstWords, table.codeMask, codes, starts, count, matchFlag);
     if (table.summary.hasSharedRows()) {
-      findSharedWords(codes, compactFlags(sharedIndexes, count), matchFlag, output);
+      findSharedWords(codes, selector.compactFlags(sharedIndexes, count), matchFlag, output);
     }
   }
 
@@ -129,17 +132,6 @@ final class RowFinder {
       buildRows[i] = firstRows[probeRows[i]];
     }
     return count;
-  }
-
-  /** Replaces flags of 0 or 1 with the indexes of the ones, and returns their number. */
-  static int compactFlags(int[] flags, int count) {
-    int setCount = 0;
-    for (int i = 0; i < count; i++) {
-      int flag = flags[i];
-      flags[setCount] = i;
-      setCount += flag;
-    }
-    return setCount;
   }
 
   private void reserveRanges(int count) {
@@ -198,11 +190,11 @@ final class RowFinder {
   }
 
   /** Outputs the index of each range that has a row, and returns their number. */
-  private static int selectNonEmptyRanges(int[] starts, int[] ends, int rangeCount, int[] output) {
+  private int selectNonEmptyRanges(int[] starts, int[] ends, int rangeCount, int[] output) {
     for (int i = 0; i < rangeCount; i++) {
       output[i] = (starts[i] - ends[i]) >>> (Integer.SIZE - 1);
     }
-    return compactFlags(output, rangeCount);
+    return selector.compactFlags(output, rangeCount);
   }
 
   /** Advances each pending range by one row unless that has its code. Returns how many go on. */

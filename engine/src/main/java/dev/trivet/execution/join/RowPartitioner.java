@@ -41,9 +41,7 @@ final class RowPartitioner {
 
   /** Moves the rows of {@code chunk}, which the caller must not use again. */
   void moveRows(RowChunk chunk) {
-    chunk.readCodes(spec.codeMask, codes);
-    function.findSlots(codes, chunk.rowCount, slots);
-    int changeCount = countPartitionChanges(slots, chunk.rowCount, partitionShift);
+    int changeCount = liesInOnePartition(chunk) ? 0 : findSlots(chunk);
     if (changeCount == 0) {
       wholeChunks.get(slots[0] >>> partitionShift).add(chunk);
       return;
@@ -66,6 +64,28 @@ final class RowPartitioner {
       output.addAll(chunks);
       chunks.clear();
     }
+  }
+
+  /** Decides by the chunk's bounds, without reading its rows. If so, sets the first slot. */
+  private boolean liesInOnePartition(RowChunk chunk) {
+    boolean keepsOrder =
+        function instanceof SlotFunction.Direct || function instanceof SlotFunction.Scaled;
+    if (!keepsOrder
+        || chunk.minimumCode > chunk.maximumCode
+        || spec.join.type().keepsUnmatchedRight()) {
+      return false;
+    }
+    codes[0] = chunk.minimumCode;
+    codes[1] = chunk.maximumCode;
+    function.findSlots(codes, 2, slots);
+    return countPartitionChanges(slots, 2, partitionShift) == 0;
+  }
+
+  /** Returns how often the partition changes from one row to the next. */
+  private int findSlots(RowChunk chunk) {
+    chunk.readCodes(spec.codeMask, codes);
+    function.findSlots(codes, chunk.rowCount, slots);
+    return countPartitionChanges(slots, chunk.rowCount, partitionShift);
   }
 
   private static int countPartitionChanges(int[] slots, int count, int shift) {

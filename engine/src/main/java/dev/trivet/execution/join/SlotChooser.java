@@ -3,6 +3,7 @@ package dev.trivet.execution.join;
 import dev.trivet.columnar.KeyHasher;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses a table's {@link SlotFunction} from the number and the range of its key codes. */
 record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange) {
@@ -10,6 +11,7 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
   private static final long HASH_SLOTS_PER_ROW = 8;
 
   private static final long DIRECT_SLOTS_PER_ROW = 16;
+  private static final int MIN_ROWS_PER_SCALED_ENTRY = 2;
   private static final int MIN_DIRECT_SLOT_COUNT = 1 << 17;
   private static final int MIN_HASH_SLOT_COUNT = 1 << 14;
 
@@ -23,28 +25,39 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
 
   /** Returns a function that suits codes which are mostly distinct, if they can be. */
   SlotFunction chooseFunction(List<RowChunk> chunks) {
-    if (codeRange < rowCount / 2) {
-      return chooseFunctionForDuplicates(chunks);
-    }
+    SlotFunction ordered =
+        codeRange < rowCount / 2 ? null : chooseOrderedFunction(chunks, MIN_ROWS_PER_SCALED_ENTRY);
+    return ordered == null ? chooseFunctionForDuplicates(chunks) : ordered;
+  }
+
+  /**
+   * Returns a direct function, or a scaled one whose entries have at least {@code minRowsPerEntry}
+   * on average unless they are few. Returns null if the codes seem too clustered for that.
+   */
+  @Nullable SlotFunction chooseOrderedFunction(List<RowChunk> chunks, int minRowsPerEntry) {
     if (codeRange <= getMaxDirectSlotCount()) {
       return new SlotFunction.Direct(minimumCode, roundToEntries(codeRange), 0);
     }
     long maxEntryCount =
         Math.clamp(
-                rowCount * DIRECT_SLOTS_PER_ROW, MIN_HASH_SLOT_COUNT, SlotFunction.MAX_SLOT_COUNT)
-            >>> RankDirectory.ENTRY_SHIFT;
+            rowCount / minRowsPerEntry,
+            MIN_HASH_SLOT_COUNT >>> RankDirectory.ENTRY_SHIFT,
+            SlotFunction.MAX_SLOT_COUNT >>> RankDirectory.ENTRY_SHIFT);
     int shift = Long.SIZE - Long.numberOfLeadingZeros((codeRange - 1) / maxEntryCount);
     long entryCount = ((codeRange - 1) >>> shift) + 1;
     SlotFunction scaled =
         new SlotFunction.Scaled(minimumCode, entryCount << RankDirectory.ENTRY_SHIFT, shift);
-    return isWorthTrying(scaled, chunks.getFirst()) ? scaled : chooseFunctionForDuplicates(chunks);
+    return rowCount <= RowChunk.WORD_CAPACITY
+            || isWorthTrying(scaled, chunks.getFirst(), minRowsPerEntry)
+        ? scaled
+        : null;
   }
 
   /**
    * Returns whether few of the first rows collide. Since skewed codes make the build start over, a
    * large table must also have ordered rows or an ordered probe.
    */
-  private boolean isWorthTrying(SlotFunction scaled, RowChunk chunk) {
+  private boolean isWorthTrying(SlotFunction scaled, RowChunk chunk, int minRowsPerEntry) {
     long[] codes = new long[Math.min(chunk.rowCount, ORDER_SAMPLE_ROW_COUNT)];
     int descentCount = 0;
     for (int row = 0; row < codes.length; row++) {
@@ -59,7 +72,8 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
       collisionCount += slots[i] == slots[i - 1] ? 1 : 0;
     }
     boolean isOrdered = descentCount <= codes.length / 4 || spec.keyFormat.hasTemporalKey();
-    return collisionCount <= codes.length / 8 && (isOrdered || rowCount < MIN_RANGED_ROW_COUNT);
+    return collisionCount <= codes.length * minRowsPerEntry / 16
+        && (isOrdered || rowCount < MIN_RANGED_ROW_COUNT);
   }
 
   /** Returns a function that puts few codes into a directory entry, however many rows each has. */

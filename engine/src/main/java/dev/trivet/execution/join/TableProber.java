@@ -71,6 +71,10 @@ final class TableProber {
             : null;
   }
 
+  void useDictionaries(PayloadDictionaries dictionaries) {
+    projector.useDictionaries(dictionaries, context.getChoices());
+  }
+
   static boolean[] createBuildMatches(JoinSpec spec, JoinTable table) {
     return new boolean[spec.join.type().tracksRightMatches() ? table.summary.rowCount() : 0];
   }

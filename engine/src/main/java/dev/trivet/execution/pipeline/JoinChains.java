@@ -6,6 +6,8 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.Plans;
+import dev.trivet.plan.RuntimeChoices;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,13 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the joins of a fragment whose rows only the next join reads. See {@link ChainLink}. */
 final class JoinChains {
+  /** With fewer matches, the unmatched rows cost the next join more than removing them does. */
+  private static final double MIN_MATCH_FRACTION = 0.6;
+
   private final FragmentAnalysis analysis;
+  private final double minMatchFraction;
   private final Map<Integer, ChainLink> linksByJoinId = new HashMap<>();
 
-  JoinChains(FragmentAnalysis analysis) {
+  JoinChains(FragmentAnalysis analysis, RuntimeChoices choices) {
     this.analysis = analysis;
+    minMatchFraction = choices.forces(Choice.LOOKUP_CHAINS) ? 0 : MIN_MATCH_FRACTION;
     for (Join consumer : Plans.findNodes(analysis.getRoot(), Join.class)) {
-      if (!consumer.type().keepsUnmatchedLeft()) {
+      if (choices.allows(Choice.LOOKUP_CHAINS) && !consumer.type().keepsUnmatchedLeft()) {
         consumer.keys().stream()
             .filter(key -> !key.nullSafe() && key.left().type().isLong())
             .findFirst()
@@ -48,7 +55,11 @@ final class JoinChains {
           producer.id(),
           new ChainLink(
               producer.outputs().indexOf(key.left()),
-              rowCount -> profilers.forEach(profiler -> profiler.addRows(-rowCount))));
+              minMatchFraction,
+              rowCount -> {
+                profilers.forEach(profiler -> profiler.addRows(-rowCount));
+                Choice.LOOKUP_CHAINS.recordUse();
+              }));
     }
   }
 

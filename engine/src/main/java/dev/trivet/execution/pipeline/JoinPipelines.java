@@ -24,7 +24,7 @@ final class JoinPipelines {
 
   JoinPipelines(FragmentExecutor executor) {
     this.executor = executor;
-    chains = new JoinChains(executor.analysis);
+    chains = new JoinChains(executor.analysis, executor.context.getChoices());
   }
 
   Pipeline prepare(Join join, Scope scope) {

@@ -91,6 +91,7 @@ final class OperatorProfiler {
       case SENT_BYTES -> meter.getSentBytes();
       case SPILLED_BYTES -> meter.getSpilledBytes();
       case PEAK_MEMORY_BYTES -> meter.getPeakMemoryBytes();
+      case CHOICE_FLAGS -> meter.getFlags();
       case FINISH_NANOS -> finishNanos;
     };
   }

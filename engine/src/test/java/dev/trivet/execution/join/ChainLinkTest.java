@@ -38,7 +38,7 @@ class ChainLinkTest {
         openProber(
             divisor,
             new TestOperatorContext(1000, 1 << 30),
-            new ChainLink(0, deferredCount::addAndGet),
+            new ChainLink(0, 0.6, deferredCount::addAndGet),
             consumer);
     pushKeys(LongStream.range(0, KEY_COUNT), producer);
     assertThat(output.stream().sorted().toList())

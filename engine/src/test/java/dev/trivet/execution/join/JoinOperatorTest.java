@@ -16,6 +16,7 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.TestOperatorContext;
+import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
@@ -24,6 +25,7 @@ import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -106,6 +108,24 @@ class JoinOperatorTest {
     verify(
         new Scenario(type, left, right, Domain.ofRange(true, 0, maxKey), false, false),
         new TestOperatorContext(256, 1 << 30));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INNER", "LEFT", "FULL"})
+  void switchesToDictionariesAfterManyMatches(JoinType type) {
+    Random random = new Random(4);
+    for (String text : Arrays.asList("", null)) {
+      List<Row> right = createRows(random, 60, 100, 1);
+      right.add(new Row(7L, 9, text));
+      List<Row> left = createRows(random, 2_000, 110, 1);
+      Scenario scenario = new Scenario(type, left, right, Domain.ANY, false, false);
+      TestOperatorContext context = new TestOperatorContext(64, 1 << 30);
+      WorkMeter meter = new WorkMeter();
+
+      meter.runTask(() -> verify(scenario, context));
+
+      assertThat(meter.getFlags()).isEqualTo(Choice.PAYLOAD_DICTIONARIES.getFlag());
+    }
   }
 
   @Test
@@ -270,7 +290,11 @@ class JoinOperatorTest {
         ((LongVectorBuilder) batch.getColumn(0)).append(row.key);
       }
       ((LongVectorBuilder) batch.getColumn(1)).append(row.number);
-      ((BytesVectorBuilder) batch.getColumn(2)).append(Bytes.of(row.text).data());
+      if (row.text == null) {
+        batch.getColumn(2).appendNull();
+      } else {
+        ((BytesVectorBuilder) batch.getColumn(2)).append(Bytes.of(row.text).data());
+      }
       batch.endRow();
       if (batch.getRowCount() == context.getBatchRowCount() || i == rows.size() - 1) {
         sink.accept(batch.build());

@@ -33,6 +33,7 @@ import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.RuntimeChoices;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -151,7 +152,12 @@ class LargeJoinTest {
     IoAccount account = new IoAccount();
     try (ExecutionContext context =
         new ExecutionContext(
-            pool.createGrant(0), space, new CpuScheduler(laneCount), account, 2048)) {
+            pool.createGrant(0),
+            space,
+            new CpuScheduler(laneCount),
+            account,
+            2048,
+            RuntimeChoices.DEFAULT)) {
       TestLanes.runJoin(
           createSpec(DataType.BIGINT),
           context,

@@ -13,6 +13,7 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.TestOperatorContext;
+import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
@@ -20,11 +21,14 @@ import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.Values;
+import dev.trivet.plan.RuntimeChoices;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -47,19 +51,25 @@ class LookupJoinTest {
       List.of(JoinType.INNER, JoinType.LEFT, JoinType.SEMI, JoinType.ANTI, JoinType.MARK);
 
   enum KeyDistribution {
-    GAPLESS(ArrayTable.class),
-    DENSE_WITH_NULLS(ArrayTable.class),
-    ONE_DUPLICATE(SlotFunction.Direct.class),
-    EVERY_EIGHTH(SlotFunction.Direct.class),
-    SORTED_BUCKET(SlotFunction.Scaled.class),
-    SORTED_WITH_CLUSTER(SlotFunction.Hashed.class),
-    RANDOM_WITH_OUTLIER(SlotFunction.Hashed.class);
+    GAPLESS(SlotFunction.Direct.class, Choice.ARRAY_TABLES),
+    DENSE_WITH_NULLS(SlotFunction.Direct.class, Choice.ARRAY_TABLES),
+    ONE_DUPLICATE(SlotFunction.Direct.class, null),
+    EVERY_EIGHTH(SlotFunction.Direct.class, Choice.COMPACT_TABLES),
+    SORTED_BUCKET(SlotFunction.Scaled.class, Choice.COMPACT_TABLES),
+    SHUFFLED_BUCKET(SlotFunction.Scaled.class, Choice.COMPACT_TABLES),
+    SPARSE_WITH_ONE_DUPLICATE(SlotFunction.Scaled.class, null),
+    SORTED_WITH_CLUSTER(SlotFunction.Hashed.class, null),
+    RANDOM_WITH_OUTLIER(SlotFunction.Hashed.class, null);
 
-    /** The table, or else its slot function, with many rows and a payload of two bytes. */
-    final Class<?> expectedClass;
+    /** The slot function of a {@link JoinTable} with many rows. */
+    final Class<?> expectedFunction;
 
-    KeyDistribution(Class<?> expectedClass) {
-      this.expectedClass = expectedClass;
+    /** The form of a table with many rows and a payload of two bytes, if it has cells. */
+    final Choice expectedChoice;
+
+    KeyDistribution(Class<?> expectedFunction, Choice expectedChoice) {
+      this.expectedFunction = expectedFunction;
+      this.expectedChoice = expectedChoice;
     }
 
     long getKey(long row, int rowCount) {
@@ -69,6 +79,8 @@ class LookupJoinTest {
         case ONE_DUPLICATE -> row == rowCount * 2L / 3 ? 3 : row;
         case EVERY_EIGHTH -> row * 8;
         case SORTED_BUCKET -> row * 240 + (row % 16 == 0 ? 239 : 0);
+        case SHUFFLED_BUCKET -> KeyHasher.mix(row) >>> 20;
+        case SPARSE_WITH_ONE_DUPLICATE -> KeyHasher.mix(row == rowCount * 2L / 3 ? 3 : row) >>> 20;
         case SORTED_WITH_CLUSTER -> row / 100 == 9 ? 900 * 4096 + row : row * 4096;
         case RANDOM_WITH_OUTLIER -> row == 0 ? 1L << 44 : KeyHasher.mix(row) >>> 24;
       };
@@ -90,7 +102,7 @@ class LookupJoinTest {
         verifyJoin(
             new Scenario(type, random.nextInt(3) == 0, valueBits, right),
             left,
-            new TestOperatorContext(1 + random.nextInt(300), 1 << 30),
+            createContext(1 + random.nextInt(300), 1 << 30, random.nextInt(4) - 1),
             1 + random.nextInt(2));
       }
     }
@@ -100,13 +112,13 @@ class LookupJoinTest {
   @EnumSource
   void tablesOfSeveralPagesMatchAHashMapWithAndWithoutSpills(KeyDistribution keys) {
     Random random = new Random(keys.ordinal());
-    for (int trial = 0; trial < 4; trial++) {
-      int valueBits = 12 + 9 * trial;
+    for (int trial = 0; trial < 7; trial++) {
+      int valueBits = 12 + 9 * (trial % 6);
       List<Row> right = createBuildRows(keys, LARGE_ROW_COUNT, valueBits);
       verifyJoin(
           new Scenario(JOIN_TYPES.get(trial % 3), trial == 0, valueBits, right),
           createProbeRows(right, valueBits, random),
-          new TestOperatorContext(1000, trial == 3 ? 1 << 20 : 1 << 30),
+          createContext(1000, trial == 3 ? 1 << 20 : 1 << 30, trial - 4),
           3);
     }
   }
@@ -115,14 +127,36 @@ class LookupJoinTest {
   @EnumSource
   void choosesTheTableByItsKeys(KeyDistribution keys) {
     List<Row> right = createBuildRows(keys, LARGE_ROW_COUNT, 12);
+    WorkMeter meter = new WorkMeter();
+
+    BuildTable table = meter.callTask(() -> buildTable(right, 0));
+    JoinTable generalTable = (JoinTable) buildTable(right, 2);
+
+    assertThat(meter.getFlags())
+        .isEqualTo(keys.expectedChoice == null ? 0 : keys.expectedChoice.getFlag());
+    assertThat(generalTable.directory.slotFunction).isInstanceOf(keys.expectedFunction);
+    assertThat(table.getRetainedBytes()).isLessThanOrEqualTo(generalTable.getRetainedBytes());
+    assertThat(table.hasUniqueCodes())
+        .isEqualTo(generalTable.hasUniqueCodes())
+        .isEqualTo(!keys.name().endsWith("DUPLICATE"));
+  }
+
+  private static BuildTable buildTable(List<Row> right, int disabledCount) {
     CompletableFuture<BuildSide> build = new CompletableFuture<>();
     JoinSpec spec = createSpec(new Scenario(JoinType.INNER, false, 12, right));
-    TestOperatorContext context = new TestOperatorContext(1000, 1 << 30);
+    TestOperatorContext context = createContext(1000, 1 << 30, disabledCount);
     pushRows(right, context, JoinBuilder.create(spec, context, 1, build::complete).getFirst());
-    BuildTable table = build.join().getTable();
-    assertThat(table instanceof JoinTable rows ? rows.directory.slotFunction : table)
-        .isInstanceOf(keys.expectedClass);
-    assertThat(table.hasUniqueCodes()).isEqualTo(keys != KeyDistribution.ONE_DUPLICATE);
+    return build.join().getTable();
+  }
+
+  /** A {@code disabledCount} of 1 disables arrays, and one of 2 also compact tables. */
+  private static TestOperatorContext createContext(
+      int batchRowCount, long grantBytes, int disabledCount) {
+    TestOperatorContext context = new TestOperatorContext(batchRowCount, grantBytes);
+    List<Choice> disabled =
+        List.of(Choice.ARRAY_TABLES, Choice.COMPACT_TABLES).subList(0, Math.max(0, disabledCount));
+    context.setChoices(new RuntimeChoices(Set.copyOf(disabled), Set.of()));
+    return context;
   }
 
   private static void verifyJoin(

@@ -86,7 +86,12 @@ final class LocalQuery implements FragmentInputs {
     }
     try (ExecutionContext context =
         new ExecutionContext(
-            grant, runner.space, new CpuScheduler(1), new IoAccount(), batchRowCount)) {
+            grant,
+            runner.space,
+            new CpuScheduler(1),
+            new IoAccount(),
+            batchRowCount,
+            request.options().choices())) {
       for (Fragment fragment : plan.fragments()) {
         BatchSink sink =
             fragment.id() == plan.fragments().getLast().id()

@@ -4,9 +4,12 @@ import dev.trivet.plan.OperatorMetric;
 import dev.trivet.plan.OperatorStatistics;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
+import dev.trivet.plan.RuntimeChoices;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** The text format of an {@link OperatorProfile}: one table for each fragment. */
 final class OperatorTable {
@@ -43,7 +46,8 @@ final class OperatorTable {
                   statistics.getSkew(OperatorMetric.CPU_NANOS)),
               " ".repeat(entry.depth())
                   + printer.describeOperator(operator)
-                  + formatDetail(operator)));
+                  + formatDetail(operator)
+                  + formatChoices(statistics.getSum(OperatorMetric.CHOICE_FLAGS))));
     }
     return lines;
   }
@@ -66,6 +70,15 @@ final class OperatorTable {
     return scannedRowCount == 0
         ? ""
         : "  [%s rows read]".formatted(Formats.formatCount(scannedRowCount));
+  }
+
+  private static String formatChoices(long flags) {
+    return flags == 0
+        ? ""
+        : Arrays.stream(RuntimeChoices.Choice.values())
+            .filter(choice -> (flags & choice.getFlag()) != 0)
+            .map(Formats::formatName)
+            .collect(Collectors.joining(", ", " [", "]"));
   }
 
   private static String formatNanos(double nanos) {

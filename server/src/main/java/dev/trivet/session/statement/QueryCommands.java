@@ -108,7 +108,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
             ExecutionOptions.Compression.valueOf(
                 settings
                     .getValue(SettingDefinitions.EXCHANGE_COMPRESSION)
-                    .toUpperCase(Locale.ROOT))),
+                    .toUpperCase(Locale.ROOT)),
+            settings.getPlannerSettings().getRuntimeChoices()),
         progress,
         load);
   }
