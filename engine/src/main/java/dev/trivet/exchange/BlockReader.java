@@ -2,38 +2,21 @@ package dev.trivet.exchange;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
-import dev.trivet.columnar.BytesVectorBuilder;
-import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowUnpacker;
-import dev.trivet.columnar.Vector;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes the {@link Blocks blocks} of an inbox into full batches, however small the blocks. */
+/** Reads the {@link Blocks blocks} of an inbox. */
 final class BlockReader implements BatchReader {
-  /** Ends a batch of long strings early. */
-  private static final int MAX_BATCH_STRING_BYTES = 256 << 10;
-
-  private final RowLayout layout;
-  private final int rowBytes;
-  private final int batchRowCount;
   private final Inbox inbox;
   private final AtomicInteger openReaderCount;
+  private final BlockCursor cursor;
   private final RowUnpacker unpacker;
-  private final long[][] words;
-  private final BytesVectorBuilder[] strings;
   private ByteBuffer message = ByteBuffer.allocate(0);
-  private byte[] payloadBytes = new byte[0];
-  private int rowOffset;
-  private int stringEnd;
-  private int blockRowCount;
-  private int blockRow;
-  private int batchStringBytes;
   private boolean closed;
 
   /** Returns readers that share the blocks of {@code inbox}. Closing all discards the rest. */
@@ -49,31 +32,15 @@ final class BlockReader implements BatchReader {
   private BlockReader(
       RowLayout layout, int batchRowCount, Inbox inbox, AtomicInteger openReaderCount) {
     this.openReaderCount = openReaderCount;
-    this.layout = layout;
-    this.batchRowCount = batchRowCount;
     this.inbox = inbox;
-    rowBytes = Blocks.getRowBytes(layout);
+    cursor = new BlockCursor(layout, batchRowCount);
     unpacker = new RowUnpacker(layout);
-    words = new long[layout.getWordCount()][0];
-    strings = new BytesVectorBuilder[layout.getStringCount()];
-    Arrays.setAll(strings, _ -> new BytesVectorBuilder());
   }
 
   @Override
   public @Nullable Batch read() {
-    for (BytesVectorBuilder column : strings) {
-      column.clear();
-    }
-    batchStringBytes = 0;
-    int rowCount = 0;
-    while (rowCount < batchRowCount
-        && batchStringBytes < MAX_BATCH_STRING_BYTES
-        && (blockRow < blockRowCount || openNextBlock())) {
-      int count = Math.min(batchRowCount - rowCount, blockRowCount - blockRow);
-      decodeRows(rowCount, count);
-      rowCount += count;
-    }
-    return rowCount == 0 ? null : unpacker.unpack(buildPackedBatch(rowCount));
+    Batch packed = cursor.readPackedRows(this::openNextBlock);
+    return packed == null ? null : unpacker.unpack(packed);
   }
 
   @Override
@@ -92,66 +59,7 @@ final class BlockReader implements BatchReader {
       }
       message = Blocks.wrap(next);
     }
-    int offset = message.position();
-    message.position(offset + Blocks.getLength(message, offset));
-    boolean isCompressed = Blocks.getRowCount(message, offset) < 0;
-    payloadBytes =
-        isCompressed
-            ? BlockCompression.decompressBlock(message.array(), offset, rowBytes)
-            : message.array();
-    blockRowCount = Math.abs(Blocks.getRowCount(message, offset));
-    blockRow = 0;
-    rowOffset = (isCompressed ? 0 : offset) + Blocks.HEADER_BYTES;
-    stringEnd = isCompressed ? payloadBytes.length : message.position();
+    cursor.openBlock(message);
     return true;
-  }
-
-  private void decodeRows(int firstRow, int count) {
-    int firstBit = 0;
-    for (int word = 0; word < words.length; word++) {
-      if (words[word].length < firstRow + count) {
-        words[word] = Arrays.copyOf(words[word], Math.min(batchRowCount, 4 * (firstRow + count)));
-      }
-      int bitCount = layout.getWordBits(word);
-      gatherWord(firstBit, -1L >>> -bitCount, words[word], firstRow, firstRow + count);
-      firstBit += bitCount;
-    }
-    if (strings.length > 0) {
-      int nextStringEnd = StringSection.readRows(payloadBytes, stringEnd, count, strings);
-      batchStringBytes += stringEnd - nextStringEnd;
-      stringEnd = nextStringEnd;
-    }
-    blockRow += count;
-    rowOffset += count * rowBytes;
-  }
-
-  /** Reads the word that starts {@code firstBit} bits into each row. It may span nine bytes. */
-  private void gatherWord(int firstBit, long mask, long[] output, int start, int end) {
-    byte[] input = payloadBytes;
-    int stride = rowBytes;
-    int shift = firstBit % Byte.SIZE;
-    int offset = rowOffset + firstBit / Byte.SIZE;
-    if (Long.numberOfLeadingZeros(mask) >= shift) {
-      for (int row = start; row < end; row++, offset += stride) {
-        output[row] = ((long) Blocks.LONG_VIEW.get(input, offset) >>> shift) & mask;
-      }
-      return;
-    }
-    for (int row = start; row < end; row++, offset += stride) {
-      long low = (long) Blocks.LONG_VIEW.get(input, offset);
-      long high = (long) Blocks.LONG_VIEW.get(input, offset + 1);
-      output[row] = ((low >>> shift) | (high << (Byte.SIZE - shift))) & mask;
-    }
-  }
-
-  private Batch buildPackedBatch(int rowCount) {
-    Vector[] columns = new Vector[words.length + strings.length];
-    for (int word = 0; word < words.length; word++) {
-      columns[word] = new LongVector(words[word], null);
-    }
-    for (int i = 0; i < strings.length; i++) {
-      columns[words.length + i] = strings[i].build();
-    }
-    return new Batch(rowCount, columns);
   }
 }

@@ -34,6 +34,13 @@ final class BlockWriter {
     /** Precedes the last blocks, of which none is larger than {@code blockBytes}. */
     default void beginLastBlocks(int blockBytes) {}
 
+    /**
+     * Returns an array for a block of {@code length} bytes. It may be longer, and not be zeroed.
+     */
+    default byte[] allocateBlock(int length) {
+      return new byte[length];
+    }
+
     void emitBlock(int target, byte[] block, boolean isLast);
   }
 
@@ -102,12 +109,16 @@ final class BlockWriter {
     }
     output.beginLastBlocks(largestBytes);
     for (int i = 0; i < cursors.length; i++) {
-      int target = (getFirstTarget() + i) % cursors.length;
-      if (getUsedBytes(target) > 0) {
-        emitBlock(target, true);
-      }
+      flushBlock((getFirstTarget() + i) % cursors.length, true);
     }
     regions = new byte[0];
+  }
+
+  /** Emits the open block of {@code target}, unless it is empty. */
+  void flushBlock(int target, boolean isLast) {
+    if (getUsedBytes(target) > 0) {
+      emitBlock(target, isLast);
+    }
   }
 
   /** Returns the first row that does not fit its block, or {@code end}. */
@@ -183,9 +194,7 @@ final class BlockWriter {
     }
     output.confirmBlockBytes(blockBytes);
     if (cursors[target] + byteCount > limits[target]) {
-      if (getUsedBytes(target) > 0) {
-        emitBlock(target, false);
-      }
+      flushBlock(target, false);
       limits[target] = stringStarts[target] - GAP_BYTES;
     }
     return cursors[target] + byteCount <= limits[target];
@@ -226,10 +235,11 @@ final class BlockWriter {
     int start = getRegionStart(target);
     int byteCount = cursors[target] - start;
     int stringBytes = getStringBytes(target);
-    byte[] block = new byte[OVERHEAD_BYTES + byteCount + stringBytes];
-    Blocks.writeHeader(block, byteCount / rowBytes, target);
+    int length = OVERHEAD_BYTES + byteCount + stringBytes;
+    byte[] block = output.allocateBlock(length);
+    Blocks.writeHeader(block, length, byteCount / rowBytes, target);
     System.arraycopy(regions, start, block, Blocks.HEADER_BYTES, byteCount);
-    System.arraycopy(regions, stringStarts[target], block, block.length - stringBytes, stringBytes);
+    System.arraycopy(regions, stringStarts[target], block, length - stringBytes, stringBytes);
     cursors[target] = start;
     stringStarts[target] = start + regionBytes;
     output.emitBlock(target, block, isLast);
@@ -238,14 +248,15 @@ final class BlockWriter {
   private void emitOversizedRow(int target, long[][] words, int row, int stringBytes) {
     byte[] block =
         HeapAccount.allocateBytes(Blocks.HEADER_BYTES + rowBytes + GAP_BYTES + stringBytes);
-    Blocks.writeHeader(block, 1, target);
+    Blocks.writeHeader(block, block.length, 1, target);
     var _ = strings.writeRow(row, block, block.length);
     positions[row] = Blocks.HEADER_BYTES;
     scatterWords(words, block, row, row + 1);
     output.emitBlock(target, block, false);
   }
 
-  private int getUsedBytes(int target) {
+  /** Returns the bytes of the rows in the open block of {@code target}. */
+  int getUsedBytes(int target) {
     return cursors[target] - getRegionStart(target) + getStringBytes(target);
   }
 

@@ -31,8 +31,8 @@ final class Blocks {
     return ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  static void writeHeader(byte[] block, int rowCount, int address) {
-    wrap(block).putInt(block.length).putInt(rowCount).putInt(address);
+  static void writeHeader(byte[] block, int length, int rowCount, int address) {
+    wrap(block).putInt(length).putInt(rowCount).putInt(address);
   }
 
   static int getLength(ByteBuffer payload, int blockOffset) {

@@ -58,7 +58,7 @@ final class DirectRoute implements Channel {
       for (int target = 0; target < targetCount; target++) {
         if (windows.getInFlightBytes(getStreamIndex(task, target)) > 0) {
           byte[] emptyBlock = new byte[Blocks.HEADER_BYTES + Blocks.PADDING_BYTES];
-          Blocks.writeHeader(emptyBlock, 0, target);
+          Blocks.writeHeader(emptyBlock, emptyBlock.length, 0, target);
           sendMessage(target, emptyBlock, 1);
         }
       }

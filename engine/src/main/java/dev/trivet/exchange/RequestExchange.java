@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * One worker's end of the requests and replies of a {@link Routing.Lookup}.
  *
  * <p>The tasks first vote on whether all of them can serve. Each lane is then a client, which sends
- * rounds of at most one request for each task. There are no credits: a client reserves the memory
- * of a round before it sends it, and a server never waits for anything but a request. So a reply
+ * requests and takes their replies in any order. There are no credits: a client reserves the memory
+ * of a reply before it asks for it, and a server never waits for anything but a request. So a reply
  * depends on no consumer's progress, and no cycle of waits can include one.
  */
 public final class RequestExchange {
@@ -26,7 +26,10 @@ public final class RequestExchange {
   private static final int END_REDUCTION = 1;
 
   /** A request that awaits {@link #sendReply}. */
-  public record Request(int worker, int roundId, int task, byte[] payload) {}
+  public record Request(int worker, int id, int task, byte[] payload) {}
+
+  /** The answer to the request with {@code id}. */
+  public record Reply(int id, byte[] payload) {}
 
   private record RequestQueue(Queue<Request> requests, Signal signal) {}
 
@@ -34,8 +37,8 @@ public final class RequestExchange {
   private final Messenger messenger;
   private final ExchangeSpec spec;
   private final List<RequestQueue> queues;
-  private final Map<Integer, Round> openRounds = new ConcurrentHashMap<>();
-  private final AtomicInteger lastRoundId = new AtomicInteger();
+  private final Map<Integer, Client> clientsByRequestId = new ConcurrentHashMap<>();
+  private final AtomicInteger lastRequestId = new AtomicInteger();
   private final Signal signal;
   private final CountReduction voteReduction;
   private final CountReduction endReduction;
@@ -100,10 +103,10 @@ public final class RequestExchange {
 
   public void sendReply(Request request, byte[] payload) {
     if (request.worker == attempt.getLocalWorker()) {
-      deliverReply(request.roundId, request.task, payload);
+      deliverReply(request.id, payload);
     } else {
       Messenger.Stream stream = new Messenger.Stream(~spec.id(), request.task, request.worker);
-      messenger.sendRows(request.worker, stream, request.roundId, Header.NO_CREDIT, payload);
+      messenger.sendRows(request.worker, stream, request.id, Header.NO_CREDIT, payload);
     }
   }
 
@@ -128,7 +131,7 @@ public final class RequestExchange {
     return hasEnded;
   }
 
-  /** A request and its reply have their round's identifier in {@link Header#finalCount}. */
+  /** A request and its reply have their identifier in {@link Header#finalCount}. */
   private void handleMessage(Header header, byte[] payload) {
     if (header.kind() == Header.Kind.COUNTS) {
       (header.target() == VOTE_REDUCTION ? voteReduction : endReduction)
@@ -136,7 +139,7 @@ public final class RequestExchange {
     } else if (header.channelId() == spec.id()) {
       deliverRequest(new Request(header.source(), header.finalCount(), header.target(), payload));
     } else {
-      deliverReply(header.finalCount(), header.source(), payload);
+      deliverReply(header.finalCount(), payload);
     }
   }
 
@@ -146,12 +149,10 @@ public final class RequestExchange {
     queue.signal.wakeFirst();
   }
 
-  private void deliverReply(int roundId, int task, byte[] payload) {
-    Round round = requireNonNull(openRounds.get(roundId), "a reply has no open round");
-    round.replies[task] = payload;
-    if (round.missingCount.decrementAndGet() == 0) {
-      signal.wakeAll();
-    }
+  private void deliverReply(int id, byte[] payload) {
+    Client client = requireNonNull(clientsByRequestId.remove(id), "a reply has no open request");
+    client.replies.add(new Reply(id, payload));
+    client.replySignal.wakeFirst();
   }
 
   private void publishVote(int[] totals) {
@@ -171,6 +172,8 @@ public final class RequestExchange {
   /** One lane's end of the exchange. */
   public final class Client {
     private final Router router;
+    private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+    private final Signal replySignal = attempt.createSignal();
     private final BufferBudget.Lease windowLease =
         attempt.createLease(attempt.getBudgets().windows());
     private final BufferBudget.Lease blockLease =
@@ -209,30 +212,10 @@ public final class RequestExchange {
       return blockBytes + windowBytes;
     }
 
-    public Round openRound() {
-      Round round = new Round();
-      openRounds.put(round.id, round);
-      return round;
-    }
-
-    /** Ends the client, which must have awaited the replies of all its rounds. */
-    public void finish() {
-      windowLease.close();
-      blockLease.close();
-      endReduction.addCounts(new int[0]);
-    }
-  }
-
-  /** Requests to different tasks, whose replies are awaited together. */
-  public final class Round {
-    private final int id = lastRoundId.incrementAndGet();
-    private final byte[][] replies = new byte[attempt.getLayout().getTaskCount()][];
-    private final AtomicInteger missingCount = new AtomicInteger();
-
-    private Round() {}
-
-    public void sendRequest(int task, byte[] payload) {
-      missingCount.incrementAndGet();
+    /** Returns the identifier of the request's reply. */
+    public int sendRequest(int task, byte[] payload) {
+      int id = lastRequestId.incrementAndGet();
+      clientsByRequestId.put(id, this);
       int worker = attempt.getLocalWorker();
       if (attempt.isLocalTask(task)) {
         deliverRequest(new Request(worker, id, task, payload));
@@ -240,13 +223,24 @@ public final class RequestExchange {
         Messenger.Stream stream = new Messenger.Stream(spec.id(), worker, task);
         messenger.sendRows(attempt.getTaskWorker(task), stream, id, Header.NO_CREDIT, payload);
       }
+      return id;
     }
 
-    /** Returns the replies by task. A task without a request has none. */
-    public byte[][] awaitReplies() {
-      signal.await(() -> missingCount.get() == 0);
-      openRounds.remove(id);
-      return replies;
+    public boolean hasReply() {
+      return !replies.isEmpty();
+    }
+
+    /** Waits for the reply to any open request. */
+    public Reply takeReply() {
+      replySignal.await(this::hasReply);
+      return replies.remove();
+    }
+
+    /** Ends the client, which must have taken the replies to all its requests. */
+    public void finish() {
+      windowLease.close();
+      blockLease.close();
+      endReduction.addCounts(new int[0]);
     }
   }
 }

@@ -2,36 +2,62 @@ package dev.trivet.columnar.encoding;
 
 import dev.trivet.columnar.RowLayout;
 
-/** Stores the words of packed rows without any unused bit, and reads rows back by their index. */
-public final class BitRowCodec {
-  private BitRowCodec() {}
+/**
+ * Stores the words of packed rows without any unused bit, and reads rows back by their index. The
+ * low {@code skippedBitCount} bits of word 0 are not stored, and are read as zeros.
+ */
+public record BitRowCodec(RowLayout layout, int skippedBitCount) {
+  public int getRowBitCount() {
+    return layout.getBitCount() - skippedBitCount;
+  }
 
-  public static void encodeRows(RowLayout layout, long[][] words, int rowCount, ByteOutput output) {
-    if (words.length == 1) {
-      output.writeFields(words[0], rowCount, 0, layout.getWordBits(0));
-    } else {
-      for (int row = 0; row < rowCount; row++) {
-        for (int word = 0; word < words.length; word++) {
-          output.writeBits(words[word][row], layout.getWordBits(word));
-        }
-      }
-      output.flushBits();
+  /** Appends the rows, and overwrites {@code words}. */
+  public void encodeRows(long[][] words, int rowCount, ByteOutput output) {
+    output.writeVarLong(rowCount);
+    for (int word = 0; word < words.length; word++) {
+      int width = getWidth(word);
+      extractFields(words[word], rowCount, getShift(word), -1L >>> -width);
+      output.writeFields(words[word], rowCount, 0, width);
     }
     output.writePadding();
   }
 
-  /** Sets row {@code i} of {@code words} to row {@code rows[i]} of {@code inputs[sources[i]]}. */
-  public static void gatherRows(
-      RowLayout layout, byte[][] inputs, int[] sources, int[] rows, int count, long[][] words) {
-    int rowBitCount = layout.getBitCount();
-    for (int word = 0, firstBit = 0; word < words.length; word++) {
-      int width = layout.getWordBits(word);
+  /** Sets row {@code i} of {@code words} to row {@code rows[start + i]} of {@code encoded}. */
+  public void gatherRows(byte[] encoded, char[] rows, int start, int count, long[][] words) {
+    ByteInput input = new ByteInput(encoded, 0);
+    int rowCount = input.readVarInt();
+    int offset = input.getPosition();
+    for (int word = 0; word < words.length; word++) {
+      int width = getWidth(word);
+      int shift = getShift(word);
       long[] output = words[word];
-      for (int i = 0; i < count; i++) {
-        output[i] =
-            BitPacking.readField(inputs[sources[i]], 0, rows[i] * rowBitCount + firstBit, width);
+      if (width <= BitPacking.MAX_SINGLE_LOAD_WIDTH) {
+        long mask = (1L << width) - 1;
+        for (int i = 0; i < count; i++) {
+          output[i] =
+              (BitPacking.loadBits(encoded, offset, rows[start + i] * width) & mask) << shift;
+        }
+      } else {
+        for (int i = 0; i < count; i++) {
+          output[i] =
+              BitPacking.readField(encoded, offset, rows[start + i] * width, width) << shift;
+        }
       }
-      firstBit += width;
+      offset += Math.ceilDiv(rowCount * width, Byte.SIZE);
+    }
+  }
+
+  private int getShift(int word) {
+    return word == 0 ? skippedBitCount : 0;
+  }
+
+  private int getWidth(int word) {
+    return layout.getWordBits(word) - getShift(word);
+  }
+
+  private static void extractFields(long[] words, int count, int shift, long mask) {
+    for (int i = 0; i < count; i++) {
+      words[i] = (words[i] >>> shift) & mask;
     }
   }
 }

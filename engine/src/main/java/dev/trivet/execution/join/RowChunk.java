@@ -1,9 +1,7 @@
 package dev.trivet.execution.join;
 
-import java.lang.ref.WeakReference;
-import java.util.Deque;
+import dev.trivet.columnar.ArrayPool;
 import java.util.List;
-import java.util.concurrent.ConcurrentLinkedDeque;
 
 /** Packed rows, each with adjacent words, that fit the first-level cache together. */
 final class RowChunk {
@@ -12,12 +10,7 @@ final class RowChunk {
   /** Wider rows would leave much of a recycled array unused. */
   private static final int MAX_POOLED_WORD_COUNT = WORD_CAPACITY / 16;
 
-  /**
-   * Recycled arrays, which the collector then copies at most once however many tables use them. A
-   * young one dies at the next collection, which is free, and an old one stays until the old
-   * generation is collected. They therefore need no memory budget.
-   */
-  private static final Deque<WeakReference<long[]>> FREE_ARRAYS = new ConcurrentLinkedDeque<>();
+  private static final ArrayPool<long[]> ARRAYS = new ArrayPool<>(() -> new long[WORD_CAPACITY]);
 
   final long[] words;
   final int wordCount;
@@ -34,7 +27,7 @@ final class RowChunk {
     words =
         wordCount > MAX_POOLED_WORD_COUNT
             ? new long[getRowCapacity(wordCount) * wordCount]
-            : takeArray();
+            : ARRAYS.takeArray();
   }
 
   static int getRowCapacity(int wordCount) {
@@ -80,18 +73,7 @@ final class RowChunk {
   /** Ends the use of this chunk. */
   void recycle() {
     if (words.length == WORD_CAPACITY) {
-      FREE_ARRAYS.addLast(new WeakReference<>(words));
+      ARRAYS.recycleArray(words);
     }
-  }
-
-  /** Returns an array with arbitrary contents. */
-  private static long[] takeArray() {
-    for (WeakReference<long[]> reference; (reference = FREE_ARRAYS.pollLast()) != null; ) {
-      long[] array = reference.get();
-      if (array != null) {
-        return array;
-      }
-    }
-    return new long[WORD_CAPACITY];
   }
 }

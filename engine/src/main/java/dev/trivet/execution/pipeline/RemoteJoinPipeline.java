@@ -3,30 +3,30 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
+import dev.trivet.columnar.Field;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
 import dev.trivet.exchange.ExchangeSpec;
 import dev.trivet.exchange.RequestExchange;
 import dev.trivet.execution.join.BuildSide;
-import dev.trivet.execution.remote.JoinedRowUnpacker;
 import dev.trivet.execution.remote.LookupSender;
 import dev.trivet.execution.remote.LookupServer;
 import dev.trivet.execution.remote.LookupSpec;
-import dev.trivet.execution.remote.OwnerRowPacker;
 import dev.trivet.io.Futures;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
-import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
-import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
-import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.Routing;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * The probe of a join with {@link Routing.Lookup}, for one task or range.
@@ -68,24 +68,20 @@ final class RemoteJoinPipeline implements Pipeline {
   static List<ExchangeSpec> listExchanges(
       int id, LookupSpec spec, Domains domains, int sharerCount, WorkMeter meter) {
     Routing.Hash hash = spec.getRouting().hash();
-    int[] keyIndexes = spec.getRoutingIndexes();
     Join ownerJoin = spec.getOwnerJoin();
-    List<Column> tag = ownerJoin.outputs().subList(0, 1);
+    List<Field> probeFields = domains.deriveFields(ownerJoin.left());
+    int[] keyIndexes = Column.findIndexes(hash.keys(), ownerJoin.left().outputs());
+    List<Column> tag = List.of(ownerJoin.outputs().getLast());
     return List.of(
-        new ExchangeSpec(id, spec.getKeyFields(), spec.getRouting(), keyIndexes, 0, meter),
+        new ExchangeSpec(id, probeFields, spec.getRouting(), keyIndexes, 0, meter),
         new ExchangeSpec(
-            id + PROBE_ROWS_ID_OFFSET,
-            domains.deriveFields(ownerJoin.left()),
-            hash,
-            keyIndexes,
-            sharerCount,
-            meter),
+            id + PROBE_ROWS_ID_OFFSET, probeFields, hash, keyIndexes, sharerCount, meter),
         new ExchangeSpec(
             id + JOINED_ROWS_ID_OFFSET,
             domains.deriveFields(ownerJoin),
             new Routing.Hash(
                 tag, Routing.Owners.KEY_AS_TASK, hash.taskCount(), false, List.of(), false),
-            new int[] {0},
+            Column.findIndexes(tag, ownerJoin.outputs()),
             sharerCount,
             meter));
   }
@@ -93,47 +89,44 @@ final class RemoteJoinPipeline implements Pipeline {
   @Override
   public void run(List<BatchSink> sinks) {
     BuildSide side = Futures.await(build);
-    boolean canServe =
-        spec.supportsRequests(executor.getTaskCount())
-            && !side.hasSpilled()
-            && (join.type().testsExistence() || side.hasUniqueKeys());
     RequestExchange requests = executor.inputs.getExchanges().getRequestExchange(exchangeId);
-    List<BatchSink> outputs = LaneSinks.wrapEach(sinks, this::applyResidual);
-    if (requests.voteOnStart(canServe)) {
+    if (requests.voteOnStart(spec.supportsRequests(side))) {
       executor.inputs.getExchanges().skipExchange(exchangeId + PROBE_ROWS_ID_OFFSET);
       executor.inputs.getExchanges().skipExchange(exchangeId + JOINED_ROWS_ID_OFFSET);
       startServers(side, requests);
-      sendKeys(requests, outputs);
+      sendKeys(requests, sinks);
     } else {
-      sendRows(side, outputs);
+      sendRows(side, sinks);
     }
   }
 
   private void startServers(BuildSide side, RequestExchange requests) {
-    List<LookupServer> servers =
-        Stream.generate(() -> new LookupServer(spec, executor.context))
-            .limit(executor.getLaneCount())
-            .toList();
-    List<BatchSink> probers = openProbers(side, List.copyOf(servers));
     executor.fork(
-        () ->
-            executor.runLanes(
-                lane -> servers.get(lane).serveRequests(requests, scope.task, probers.get(lane))));
+        () -> {
+          executor.runLanes(
+              _ ->
+                  new LookupServer(spec, side, executor.context)
+                      .serveRequests(requests, scope.task));
+          side.release();
+        });
   }
 
   private void sendKeys(RequestExchange requests, List<BatchSink> outputs) {
     long maxPoolBytes =
         spec.getRouting().maxPoolBytes() / executor.getLocalTaskCount() / executor.getLaneCount();
     double budgetFraction = feedsRepartition() ? SHARED_BUDGET_FRACTION : 1;
+    TopThreshold threshold = executor.analysis.getThreshold();
+    boolean needsEarlyRows = threshold != null && threshold.bounds.affects(exchange);
     var lane =
-        new LookupSender.Lane(scope.task, executor.getTaskCount(), budgetFraction, maxPoolBytes);
+        new LookupSender.Lane(
+            scope.task, executor.getTaskCount(), budgetFraction, maxPoolBytes, needsEarlyRows);
     UnaryOperator<BatchSink> senderFactory =
-        sink -> LookupSender.create(spec, lane, requests, executor.context, sink);
-    profileExchange(sinks -> input.run(LaneSinks.wrapEach(sinks, senderFactory)))
-        .run(
-            LaneSinks.wrapEach(
-                outputs,
-                sink -> mapBatches(new JoinedRowUnpacker(spec)::unpackAnsweredRows, sink)));
+        sink ->
+            chargeCalls(
+                exchange,
+                LookupSender.create(
+                    spec, lane, requests, executor.context, chargeCalls(join, sink)));
+    profileExchange(input).run(LaneSinks.wrapEach(outputs, senderFactory));
   }
 
   /** Such an exchange asks for its buffers only when a window is full and can no longer yield. */
@@ -148,15 +141,13 @@ final class RemoteJoinPipeline implements Pipeline {
   }
 
   private void sendRows(BuildSide side, List<BatchSink> outputs) {
-    UnaryOperator<BatchSink> packerFactory =
-        sink -> mapBatches(new OwnerRowPacker(spec, scope.task)::packRows, sink);
     Pipeline probeRows =
         profileExchange(
             executor.exchangeRows(
                 exchange,
                 exchangeId + PROBE_ROWS_ID_OFFSET,
                 scope,
-                sinks -> input.run(LaneSinks.wrapEach(sinks, packerFactory))));
+                sinks -> input.run(LaneSinks.wrapEach(sinks, this::appendOriginTask))));
     UnaryOperator<BatchSink> splitterFactory =
         sink -> new BatchSplitter(executor.context.getBatchRowCount(), sink);
     Pipeline joinedRows =
@@ -167,9 +158,28 @@ final class RemoteJoinPipeline implements Pipeline {
     } else {
       executor.inputs.getExchanges().skipExchange(returnId);
     }
+    int[] outputIndexes = IntStream.range(0, join.outputs().size()).toArray();
     joinedRows.run(
         LaneSinks.wrapEach(
-            outputs, sink -> mapBatches(new JoinedRowUnpacker(spec)::unpackOwnerRows, sink)));
+            outputs, sink -> mapBatches(batch -> batch.selectColumns(outputIndexes), sink)));
+  }
+
+  /** Returns {@code sink}, whose work the profile attributes to {@code node}. */
+  private BatchSink chargeCalls(PlanNode node, BatchSink sink) {
+    WorkMeter meter = executor.getProfiler(node).meter;
+    return new ForwardingSink(sink) {
+      @Override
+      public void accept(Batch batch) {
+        try (WorkMeter.Activation _ = meter.activate()) {
+          downstream.accept(batch);
+        }
+      }
+
+      @Override
+      public void finish() {
+        meter.runTask(downstream::finish);
+      }
+    };
   }
 
   private Pipeline profileExchange(Pipeline pipeline) {
@@ -180,15 +190,17 @@ final class RemoteJoinPipeline implements Pipeline {
     return executor.joins.openProbers(join, side, scope.getRanges(), sinks);
   }
 
-  /** Returns a sink of {@link LookupSpec#getJoinedColumns}, which emits the join's outputs. */
-  private BatchSink applyResidual(BatchSink sink) {
-    List<Column> columns = spec.getJoinedColumns();
-    int[] outputIndexes = Column.findIndexes(join.outputs(), columns);
-    BatchSink output = mapBatches(batch -> batch.selectColumns(outputIndexes), sink);
-    return join.residual().equals(Constant.TRUE)
-        ? output
-        : FilterOperator.create(
-            new Filter(new Values(columns, List.of()), join.residual()), output);
+  /** Returns a sink of the probe rows, which emits those of {@link LookupSpec#getOwnerJoin}. */
+  private BatchSink appendOriginTask(BatchSink sink) {
+    long[] tasks = new long[executor.context.getBatchRowCount()];
+    Arrays.fill(tasks, scope.task);
+    return mapBatches(
+        batch -> {
+          Vector[] columns = Arrays.copyOf(batch.columns(), batch.columns().length + 1);
+          columns[columns.length - 1] = new LongVector(tasks, null);
+          return new Batch(batch.rowCount(), columns);
+        },
+        sink);
   }
 
   private static BatchSink mapBatches(UnaryOperator<Batch> mapper, BatchSink sink) {

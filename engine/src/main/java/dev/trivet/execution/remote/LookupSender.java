@@ -1,33 +1,50 @@
 package dev.trivet.execution.remote;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowPacker;
+import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.KeySetCodec;
+import dev.trivet.exchange.PartitionedRows;
 import dev.trivet.exchange.RequestExchange;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * Emits one lane's probe rows in their order, packed and followed by the words of their payloads.
+ * Joins one lane's probe rows. They wait by owner, and one request has the keys of all rows that
+ * wait for an owner. Those rows are joined when its reply arrives.
  *
- * <p>Every window costs two messages for each owner, so it is as large as memory allows: first the
- * exchange buffers, and then the join's part of the pool. A window whose requests are large enough
- * before that travels while the next one fills.
+ * <p>Messages cost the same at any size, so rows wait as long as memory allows: first the exchange
+ * buffers, and then the join's part of the pool. Then the owners with the most rows go first.
  */
 public final class LookupSender implements BatchSink {
   /** Less than this is not reserved, like any operator's batch. */
   private static final long RESERVATION_STEP_BYTES = 64 << 10;
+
+  /** At least this part of the rows' bytes is reserved for open requests and their replies. */
+  private static final int ROW_BYTES_PER_REPLY_BYTE = 16;
+
+  /** Early requests go to one in this many owners, which bounds the messages that they add. */
+  private static final int OWNERS_PER_EARLY_REQUEST = 4;
 
   /**
    * Where a sender runs.
    *
    * @param budgetFraction the most of the exchange buffers for the join on this worker
    * @param maxPoolBytes the most of the pool for the lane
+   * @param needsEarlyRows whether the first joined rows let the pipeline skip later ones
    */
-  public record Lane(int task, int taskCount, double budgetFraction, long maxPoolBytes) {}
+  public record Lane(
+      int task, int taskCount, double budgetFraction, long maxPoolBytes, boolean needsEarlyRows) {}
+
+  /** {@code replyIndexes} has the index of each row's key in the reply. */
+  private record OpenRequest(PartitionedRows.Run rows, char[] replyIndexes) {}
 
   private final LookupSpec spec;
   private final Lane lane;
@@ -37,11 +54,16 @@ public final class LookupSender implements BatchSink {
   private final MemoryReservation memory;
   private final RowPacker pendingPacker;
   private final RowPacker keyPacker;
+  private final PartitionedRows pendingRows;
+  private final ReplyJoiner joiner;
   private final KeySetCodec codec = new KeySetCodec();
+  private final ByteOutput output = new ByteOutput();
+  private final Map<Integer, OpenRequest> openRequests = new HashMap<>();
   private int[] owners = new int[0];
+  private long[] requestKeys = new long[0];
+  private int remainingEarlyRequestCount;
+  private long replyBytes;
   private long reservedBytes;
-  private @Nullable LookupWindow openWindow;
-  private @Nullable LookupWindow sentWindow;
 
   private LookupSender(
       LookupSpec spec,
@@ -57,46 +79,58 @@ public final class LookupSender implements BatchSink {
     memory = context.createReservation();
     pendingPacker = new RowPacker(spec.pendingLayout);
     keyPacker = new RowPacker(spec.keyLayout);
+    pendingRows =
+        new PartitionedRows(spec.pendingLayout, lane.taskCount, context.getBatchRowCount());
+    joiner = new ReplyJoiner(spec, downstream);
+    remainingEarlyRequestCount =
+        lane.needsEarlyRows ? Math.ceilDiv(lane.taskCount, OWNERS_PER_EARLY_REQUEST) : 0;
   }
 
+  /** Returns a sink of the probe rows, which passes the join's outputs to {@code downstream}. */
   public static BatchSink create(
       LookupSpec spec,
       Lane lane,
       RequestExchange exchange,
       OperatorContext context,
       BatchSink downstream) {
+    // A request can exceed its key limit by one batch and two blocks.
     return new BatchSplitter(
-        KeySetCodec.MAX_KEY_COUNT / 2, new LookupSender(spec, lane, exchange, context, downstream));
+        KeySetCodec.MAX_KEY_COUNT / 4, new LookupSender(spec, lane, exchange, context, downstream));
   }
 
   @Override
   public void accept(Batch batch) {
-    if (openWindow == null) {
-      openWindow = new LookupWindow(spec, lane.taskCount, client.openRound());
-    }
     if (owners.length < batch.rowCount()) {
       owners = new int[Math.max(batch.rowCount(), 2 * owners.length)];
     }
-    Batch keys = batch.selectColumns(spec.keyIndexes);
-    client.findOwners(keys, owners);
-    openWindow.addRows(
-        pendingPacker.pack(batch.selectColumns(spec.pendingIndexes)), packKeys(keys), owners);
-    if (openWindow.findMaxKeyCount()
-        >= LookupSpec.getMaxRequestKeyCount(context.getBatchRowCount())) {
-      sendOpenWindow();
-    }
-    while (!tryReserveWindows()) {
-      if (sentWindow == null) {
-        sendOpenWindow();
+    client.findOwners(batch, owners);
+    pendingRows.appendRows(packRows(batch), owners);
+    int maxKeyCount = LookupSpec.getMaxRequestKeyCount(context.getBatchRowCount());
+    for (int owner = 0; owner < lane.taskCount; owner++) {
+      if (pendingRows.getRowCount(owner) >= maxKeyCount) {
+        sendRequest(owner);
       }
-      emitSentWindow();
     }
+    if (remainingEarlyRequestCount > 0) {
+      remainingEarlyRequestCount--;
+      var _ = trySendLargestRequest();
+    }
+    while (client.hasReply() || openRequests.size() > lane.taskCount) {
+      joinReply();
+    }
+    reserveMemory();
   }
 
+  /** Starts after this task, so that the tasks load all links evenly. */
   @Override
   public void finish() {
-    sendOpenWindow();
-    emitSentWindow();
+    for (int step = 1; step <= lane.taskCount && downstream.needsInput(); step++) {
+      sendRequest((lane.task + step) % lane.taskCount);
+      reserveMemory();
+    }
+    while (!openRequests.isEmpty()) {
+      joinReply();
+    }
     memory.close();
     client.finish();
     downstream.finish();
@@ -107,49 +141,91 @@ public final class LookupSender implements BatchSink {
     return downstream.needsInput();
   }
 
-  private long[] packKeys(Batch keys) {
-    return spec.keyLayout.getWordCount() == 0
-        ? new long[keys.rowCount()]
-        : Batches.getWords(keyPacker.pack(keys), 0);
-  }
-
-  /** Sends the open window's keys, and emits the previous window while they travel. */
-  private void sendOpenWindow() {
-    if (openWindow != null) {
-      openWindow.sendRequests(lane.task, codec);
-      emitSentWindow();
-      sentWindow = openWindow;
-      openWindow = null;
+  private Batch packRows(Batch batch) {
+    Batch packed = pendingPacker.pack(batch.selectColumns(spec.otherIndexes));
+    if (spec.keyLayout.getWordCount() > 0) {
+      long[] words = ((LongVector) packed.getColumn(0)).values();
+      long[] keys =
+          ((LongVector) keyPacker.pack(batch.selectColumns(spec.keyIndexes)).getColumn(0)).values();
+      for (int row = 0, rowCount = batch.rowCount(); row < rowCount; row++) {
+        words[row] |= keys[row];
+      }
     }
+    return packed;
   }
 
-  private void emitSentWindow() {
-    if (sentWindow == null) {
+  /** Returns false if no row waits for a request. */
+  private boolean trySendLargestRequest() {
+    int owner = pendingRows.findLargestPartition();
+    if (owner >= 0) {
+      sendRequest(owner);
+    }
+    return owner >= 0;
+  }
+
+  private void sendRequest(int owner) {
+    PartitionedRows.Run rows = pendingRows.takeRun(owner);
+    int rowCount = rows.getRowCount();
+    if (rowCount == 0) {
       return;
     }
-    sentWindow.awaitReplies();
-    while (sentWindow.hasRows() && downstream.needsInput()) {
-      context.checkpoint();
-      Batch batch = sentWindow.removeBatch();
-      // The next lookup of the pipeline fills its window with the memory that this one frees.
-      if (getWindowBytes() < reservedBytes) {
-        var _ = tryReserveWindows();
-      }
-      downstream.accept(batch);
+    context.checkpoint();
+    if (requestKeys.length < rowCount) {
+      requestKeys = new long[rowCount + rowCount / 4];
     }
-    sentWindow = null;
+    pendingRows.readLowBits(rows, spec.keyLayout.getBitCount(), requestKeys);
+    output.clear();
+    char[] replyIndexes = codec.encodeKeys(requestKeys, rowCount, output);
+    openRequests.put(
+        client.sendRequest(owner, output.toByteArray()), new OpenRequest(rows, replyIndexes));
+    replyBytes += getReplyBytes(rowCount);
   }
 
-  private long getWindowBytes() {
-    long bytes =
-        (openWindow == null ? 0 : openWindow.getBytes())
-            + (sentWindow == null ? 0 : sentWindow.getBytes());
+  /** Waits for any reply, and emits the rows of its request. */
+  private void joinReply() {
+    RequestExchange.Reply reply = client.takeReply();
+    OpenRequest request = requireNonNull(openRequests.remove(reply.id()));
+    joiner.openReply(reply.payload(), request.replyIndexes);
+    pendingRows.readRun(
+        request.rows,
+        pending -> {
+          context.checkpoint();
+          if (downstream.needsInput()) {
+            joiner.joinRows(pending);
+          }
+        });
+    pendingRows.releaseRun(request.rows);
+    replyBytes -= getReplyBytes(request.rows.getRowCount());
+    // The next lookup of the pipeline holds its rows in the memory that this one frees.
+    if (getUsedBytes() < reservedBytes) {
+      var _ = tryResizeMemory();
+    }
+  }
+
+  /** Covers a request's indexes, and the larger of the request and its reply. */
+  private long getReplyBytes(long rowCount) {
+    int bitCount = Math.max(spec.keyLayout.getBitCount(), spec.replyCodec.getRowBitCount());
+    return rowCount * (Character.SIZE + bitCount) / Byte.SIZE;
+  }
+
+  private long getUsedBytes() {
+    long rowBytes = pendingRows.getTotalBytes();
+    long bytes = rowBytes + Math.max(replyBytes, rowBytes / ROW_BYTES_PER_REPLY_BYTE);
     return bytes - bytes % RESERVATION_STEP_BYTES;
   }
 
-  /** Resizes the memory to that of the windows. Shrinking always succeeds. */
-  private boolean tryReserveWindows() {
-    long bytes = getWindowBytes();
+  /** Joins rows until the remaining ones fit. */
+  private void reserveMemory() {
+    while (!tryResizeMemory()) {
+      while (replyBytes < pendingRows.getTotalBytes() / ROW_BYTES_PER_REPLY_BYTE
+          && trySendLargestRequest()) {}
+      joinReply();
+    }
+  }
+
+  /** Shrinking always succeeds. */
+  private boolean tryResizeMemory() {
+    long bytes = getUsedBytes();
     if (bytes == reservedBytes) {
       return true;
     }

@@ -4,10 +4,13 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
+import dev.trivet.columnar.encoding.BitRowCodec;
 import dev.trivet.columnar.encoding.KeySetCodec;
+import dev.trivet.execution.join.BuildSide;
+import dev.trivet.execution.join.JoinSpec;
+import dev.trivet.execution.join.SplitLookup;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
-import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
@@ -16,151 +19,145 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.Routing;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/**
- * What all tasks derive from the plan node of a remote join.
- *
- * <p>The owners run {@link #getOwnerJoin}, whose probe rows have the keys, a tag and the packed
- * pending columns. It emits the tag, the packed pending columns and the payload. For a request, the
- * tag is a key's index and the pending columns are placeholders. If whole rows must travel, the tag
- * is the task that they came from. So one hash table serves both.
- */
+/** What all tasks derive from the plan node of a remote join. */
 public final class LookupSpec {
-  /** A key is stored with one word access at any byte offset, and is never negative. */
+  /** A key is read with one word access, and is never negative. */
   public static final int MAX_KEY_BIT_COUNT = 56;
 
-  /** The low bits of a pending row hold its owner, above a flag that its key is a new request. */
-  final int ownerTagBitCount;
+  private static final Column ORIGIN_TASK =
+      new Column(Integer.MAX_VALUE, "origin_task", DataType.BIGINT);
 
-  final RowLayout pendingLayout;
-  final RowLayout keyLayout;
+  /** The join as the senders complete it. */
+  final JoinSpec joinSpec;
 
-  /** The lowest bit of a payload says whether the join emits the key's rows. */
-  final RowLayout payloadLayout;
+  final boolean keepsUnmatchedRows;
+  final int probeColumnCount;
+  final BitRowCodec replyCodec;
 
-  final int[] pendingIndexes;
+  /** The indexes of the keys among the probe columns, and of the others. */
   final int[] keyIndexes;
 
+  final int[] otherIndexes;
+  final RowLayout keyLayout;
+
+  /** A pending row has its packed keys in the low bits, and then the other probe columns. */
+  final RowLayout pendingLayout;
+
   private final Routing.Lookup routing;
-  private final List<Column> keyColumns;
-  private final List<Field> keyFields;
-  private final List<Column> joinedColumns;
   private final Join ownerJoin;
 
-  public LookupSpec(Join join, Domains domains) {
-    if (join.type().tracksRightMatches()
-        || (join.type() != JoinType.INNER && !join.residual().equals(Constant.TRUE))) {
+  public LookupSpec(Join planned, Domains domains) {
+    Join join = replaceBuildKeys(planned);
+    if (join.type().tracksRightMatches()) {
       throw new IllegalArgumentException(
           "join %d of type %s cannot be a remote lookup".formatted(join.id(), join.type()));
     }
     routing = (Routing.Lookup) ((Exchange) join.left()).routing();
-    List<Column> probeColumns = join.left().outputs();
-    List<Column> usedColumns =
-        Stream.concat(join.outputs().stream(), Expressions.findColumns(join.residual()).stream())
-            .distinct()
-            .toList();
-    List<Column> pendingColumns = probeColumns.stream().filter(usedColumns::contains).toList();
-    List<Column> payloadColumns =
-        Stream.concat(join.right().outputs().stream(), Stream.ofNullable(join.mark()))
-            .filter(usedColumns::contains)
-            .toList();
-    joinedColumns = Stream.concat(pendingColumns.stream(), payloadColumns.stream()).toList();
-    keyColumns = join.keys().stream().map(JoinKey::left).distinct().toList();
-    keyIndexes = Column.findIndexes(keyColumns, probeColumns);
-    keyFields = selectFields(join.left(), keyColumns, domains);
-    keyLayout = new RowLayout(keyFields);
-    pendingIndexes = Column.findIndexes(pendingColumns, probeColumns);
-    ownerTagBitCount = getOwnerTagBitCount(routing.hash().taskCount());
+    List<Column> columns = join.left().outputs();
+    List<Field> fields = domains.deriveFields(join.left());
+    joinSpec = new JoinSpec(join, fields, domains.deriveFields(join.right()));
+    keepsUnmatchedRows = join.type().keepsUnmatchedLeft();
+    probeColumnCount = columns.size();
+    replyCodec = SplitLookup.createCodec(joinSpec);
+    List<Column> keys = join.keys().stream().map(JoinKey::left).distinct().toList();
+    keyIndexes = Column.findIndexes(keys, columns);
+    otherIndexes =
+        IntStream.range(0, columns.size())
+            .filter(index -> !keys.contains(columns.get(index)))
+            .toArray();
+    keyLayout = new RowLayout(selectFields(fields, keyIndexes));
     pendingLayout =
-        new RowLayout(selectFields(join.left(), pendingColumns, domains), ownerTagBitCount);
-    ownerJoin = createOwnerJoin(join, payloadColumns);
-    payloadLayout = new RowLayout(selectFields(ownerJoin, payloadColumns, domains), 1);
+        new RowLayout(
+            selectFields(fields, otherIndexes), Math.min(keyLayout.getBitCount(), Long.SIZE));
+    ownerJoin = createOwnerJoin(join, fields);
   }
 
-  public static int getOwnerTagBitCount(int taskCount) {
-    return Integer.SIZE - Integer.numberOfLeadingZeros(taskCount - 1) + 1;
+  /** Returns whether the two columns of a key have the same bits in each row of a join. */
+  public static boolean canReplaceBuildKey(JoinType type, Column probeKey, Column buildKey) {
+    return type == JoinType.INNER
+        && probeKey.type().isOrderedLong()
+        && probeKey.type().equals(buildKey.type());
   }
 
-  /** Returns the number of keys for one owner at which a window is sent. */
+  /** Returns the number of rows for one owner at which their keys are sent. */
   public static int getMaxRequestKeyCount(int batchRowCount) {
     return (int) Math.min(8L * batchRowCount, KeySetCodec.MAX_KEY_COUNT / 2);
   }
 
-  /** Returns whether requests and replies can hold this join's keys and payloads. */
-  public boolean supportsRequests(int taskCount) {
+  /** Returns whether a request can hold this join's keys, and {@code side} can answer it. */
+  public boolean supportsRequests(BuildSide side) {
     return keyLayout.getStringCount() == 0
         && keyLayout.getBitCount() <= MAX_KEY_BIT_COUNT
-        && payloadLayout.getStringCount() == 0
-        && getOwnerTagBitCount(taskCount) <= ownerTagBitCount;
+        && SplitLookup.supportsBuildSide(side);
   }
 
   public Routing.Lookup getRouting() {
     return routing;
   }
 
+  /**
+   * Returns the join for which the owners build their tables. Its probe rows and outputs end with
+   * the task that they came from, so that whole rows can go to the owners and return.
+   */
   public Join getOwnerJoin() {
     return ownerJoin;
   }
 
-  public List<Field> getKeyFields() {
-    return keyFields;
-  }
-
-  /** Returns the indexes of the partitioning keys among the keys, and in an owner's probe rows. */
-  public int[] getRoutingIndexes() {
-    return Column.findIndexes(routing.hash().keys(), keyColumns);
-  }
-
-  /** Returns the columns that {@link JoinedRowUnpacker} emits. They include the residual's. */
-  public List<Column> getJoinedColumns() {
-    return joinedColumns;
-  }
-
-  int getPackedPendingColumnCount() {
-    return pendingLayout.getWordCount() + pendingLayout.getStringCount();
-  }
-
-  private Join createOwnerJoin(Join join, List<Column> payloadColumns) {
-    List<Field> fields = new ArrayList<>(keyFields);
-    fields.add(new Field(DataType.BIGINT, Domain.ofRange(false, 0, KeySetCodec.MAX_KEY_COUNT - 1)));
-    List<DataType> packedTypes = pendingLayout.getPackedTypes();
-    for (int index = 0; index < packedTypes.size(); index++) {
-      fields.add(new Field(packedTypes.get(index), getPackedDomain(index)));
+  /** Reads an inner join's build keys from its probe rows, so that no reply repeats them. */
+  private static Join replaceBuildKeys(Join join) {
+    Map<Column, Column> probeKeys = new HashMap<>();
+    for (JoinKey key : join.keys()) {
+      if (canReplaceBuildKey(join.type(), key.left(), key.right())) {
+        probeKeys.put(key.right(), key.left());
+      }
     }
-    List<Column> columns = new ArrayList<>(keyColumns);
-    for (Field field : fields.subList(keyColumns.size(), fields.size())) {
-      columns.add(new Column(Integer.MAX_VALUE - columns.size(), "packed", field.type()));
-    }
+    return new Join(
+        join.id(),
+        join.type(),
+        join.left(),
+        join.right(),
+        join.keys(),
+        Expressions.substitute(join.residual(), probeKeys),
+        join.outputs().stream().map(column -> probeKeys.getOrDefault(column, column)).toList(),
+        join.mark(),
+        join.runtimeFilters(),
+        join.maxResidentBytes());
+  }
+
+  private static Join createOwnerJoin(Join join, List<Field> probeFields) {
     // The leaf is never run. It only declares the columns and their domains.
-    PlanNode probe = new ReadOutput(0, columns, fields.stream().map(Field::domain).toList());
+    PlanNode probe =
+        new ReadOutput(
+            0,
+            appendElement(join.left().outputs(), ORIGIN_TASK),
+            appendElement(
+                probeFields.stream().map(Field::domain).toList(),
+                Domain.ofRange(false, 0, Character.MAX_VALUE)));
     return new Join(
         join.id(),
         join.type(),
         probe,
         join.right(),
         join.keys(),
-        Constant.TRUE,
-        Stream.concat(columns.stream().skip(keyColumns.size()), payloadColumns.stream()).toList(),
+        join.residual(),
+        appendElement(join.outputs(), ORIGIN_TASK),
         join.mark(),
         join.runtimeFilters(),
         join.maxResidentBytes());
   }
 
-  private Domain getPackedDomain(int index) {
-    if (index >= pendingLayout.getWordCount()) {
-      return Domain.ANY;
-    }
-    int bitCount = pendingLayout.getWordBits(index);
-    return bitCount == Long.SIZE
-        ? Domain.ANY.withNullable(false)
-        : Domain.ofRange(false, 0, (1L << bitCount) - 1);
+  private static <T> List<T> appendElement(List<T> list, T element) {
+    return Stream.concat(list.stream(), Stream.of(element)).toList();
   }
 
-  private static List<Field> selectFields(PlanNode node, List<Column> columns, Domains domains) {
-    List<Field> fields = domains.deriveFields(node);
-    return columns.stream().map(column -> fields.get(column.findIndex(node.outputs()))).toList();
+  private static List<Field> selectFields(List<Field> fields, int[] indexes) {
+    return Arrays.stream(indexes).mapToObj(fields::get).toList();
   }
 }

@@ -17,18 +17,19 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
 
   private static final double MAX_POOL_FRACTION = 1.0 / 6;
 
-  /** A pipeline's windows fill one after another, so each gets more than an equal share. */
+  /**
+   * A pipeline's lookups fill their buffers one after another, so each gets more than an equal
+   * share.
+   */
   private static final double EXCHANGE_BUFFER_SHARE = 0.75;
-
-  /** A pending string has an offset and a NULL flag in place of its length byte. */
-  private static final double STRING_OVERHEAD_BYTES = 4;
-
-  private static final double KEY_BUFFER_SLACK_FACTOR = 1.25;
 
   /** The unary part of an encoded key. */
   private static final double KEY_OVERHEAD_BITS = 2;
 
-  /** The parts of a lookup's probe rows. All have the probe's row count. */
+  /**
+   * The parts of a lookup's probe rows; {@code pending} excludes the keys. All have the probe's row
+   * count.
+   */
   public record Rows(RowSize pending, RowSize keys, RowSize payloads) {}
 
   public static long getMaxPoolBytes(CostModel model) {
@@ -38,7 +39,7 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
   public static LookupCost estimateCost(CostModel model, Rows rows, Tasks senders, Tasks owners) {
     double rowCount = rows.keys.rowCount();
     double workerRowCount = rowCount * senders.memoryFactor();
-    double rowBytes = getWindowRowBytes(rows, owners);
+    double rowBytes = Math.max(1, getPendingRowBytes(rows));
     Sizing worker = model.getSmallestWorker();
     double bufferBytes =
         EXCHANGE_BUFFER_SHARE
@@ -59,7 +60,7 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
         new RowSize(rowCount, rows.payloads.columnCount(), rows.payloads.packedBits() + 1, 0, 0);
 
     double transferNanos = CpuCosts.getTransferNanos(requests) + CpuCosts.getTransferNanos(replies);
-    // A window exceeds the processor's cache, so holding a row costs as much as sending it.
+    // The pending rows exceed the processor's cache, so holding a row costs as much as sending it.
     double senderNanos = rowCount * KEY_NANOS + 2 * CpuCosts.getTransferNanos(rows.pending);
     double roundNanos = senders.taskCount() * workerRequestCount * CpuCosts.MESSAGE_NANOS;
     Work roundWork = senders.getCpuWork(roundNanos).add(owners.getCpuWork(roundNanos));
@@ -76,14 +77,8 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
         Math.max(0, Math.min(workerRowCount, pendingRowCount) * rowBytes - bufferBytes));
   }
 
-  /** A row's key is replaced with its index in the reply, and then with the reply itself. */
-  private static double getWindowRowBytes(Rows rows, Tasks owners) {
-    double bits = rows.pending.packedBits() + LookupSpec.getOwnerTagBitCount(owners.taskCount());
-    return Math.ceil(bits / Long.SIZE) * Long.BYTES
-        + rows.pending.stringBytes()
-        + rows.pending.stringCount() * STRING_OVERHEAD_BYTES
-        + Math.max(
-            KEY_BUFFER_SLACK_FACTOR * Math.ceil(rows.keys.packedBits() / Byte.SIZE),
-            Character.BYTES + (rows.payloads.packedBits() + 1) / Byte.SIZE);
+  private static double getPendingRowBytes(Rows rows) {
+    return Math.ceil((rows.pending.packedBits() + rows.keys.packedBits()) / Byte.SIZE)
+        + rows.pending.stringBytes();
   }
 }

@@ -79,6 +79,13 @@ final class RemoteLookups {
     }
     Set<Column> usedColumns = new LinkedHashSet<>(problem.outputs());
     problem.residual().forEach(conjunct -> usedColumns.addAll(Expressions.findColumns(conjunct)));
+    for (JoinProblem.Key key : problem.keys()) {
+      usedColumns.remove(key.probe().column());
+      if (LookupSpec.canReplaceBuildKey(
+          problem.type(), key.probe().column(), key.build().column())) {
+        usedColumns.remove(key.build().column());
+      }
+    }
     List<Column> pending = new ArrayList<>();
     List<Column> payload = new ArrayList<>();
     for (Column column : usedColumns) {
@@ -100,12 +107,20 @@ final class RemoteLookups {
         : null;
   }
 
-  /** Only an inner join can apply a residual condition after the owner has found the match. */
+  /**
+   * Only an inner join can apply a residual condition after the owner has found the match. A table
+   * hashes null-safe and non-canonical keys, and cannot tell a collision from a duplicate.
+   */
   private static boolean hasLookupCondition(JoinProblem problem) {
     return !problem.keys().isEmpty()
         && !problem.type().tracksRightMatches()
         && (problem.type() == JoinType.INNER || problem.residual().isEmpty())
-        && problem.keys().stream().allMatch(key -> key.probe().definition() instanceof Column);
+        && problem.keys().stream()
+            .allMatch(
+                key ->
+                    key.probe().definition() instanceof Column
+                        && !key.nullSafe()
+                        && key.probe().column().type().isCanonical());
   }
 
   private static RowSize estimateSize(JoinProblem problem, List<Column> columns, RowSize probe) {
@@ -119,12 +134,10 @@ final class RemoteLookups {
     return size.stringCount() == 0 && size.packedBits() <= maxBits;
   }
 
-  /** A table hashes null-safe keys, and cannot tell a collision from a duplicate. */
   private static boolean hasUniqueBuildKeys(JoinProblem problem, RowSize build) {
     var keys = problem.keys().stream().map(key -> key.build().definition()).toList();
-    return problem.keys().stream().noneMatch(JoinProblem.Key::nullSafe)
-        && problem.estimator().countCombinations(keys, problem.buildMask())
-            >= MIN_DISTINCT_FRACTION * build.rowCount();
+    return problem.estimator().countCombinations(keys, problem.buildMask())
+        >= MIN_DISTINCT_FRACTION * build.rowCount();
   }
 
   /** Requests have no credits, so they must not converge on a few owners. */
@@ -140,7 +153,7 @@ final class RemoteLookups {
             keys.stream().map(key -> key.probe().column()).toList(),
             owners.owners(),
             owners.taskCount(),
-            keys.stream().noneMatch(JoinProblem.Key::nullSafe),
+            /* nullKeysLocal= */ true,
             List.of(),
             false);
     for (Candidate probe : probes.getCandidates()) {
