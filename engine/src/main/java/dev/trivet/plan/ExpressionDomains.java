@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class ExpressionDomains {
   private static final Set<String> ARITHMETIC = Set.of("+", "-", "*");
 
+  private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+
   private final Function<Column, Domain> columnDomains;
 
   ExpressionDomains(Function<Column, Domain> columnDomains) {
@@ -41,6 +43,11 @@ final class ExpressionDomains {
           infer(arguments.getFirst());
       case Call call when call.function().equals("/") && call.type().isInteger() ->
           inferQuotient(call);
+      case Call call
+          when COMPARISONS.contains(call.function())
+              && call.arguments().getFirst().type().isLong() ->
+          Domain.ofRange(
+              call.arguments().stream().anyMatch(operand -> infer(operand).nullable()), 0, 1);
       case Case choice -> {
         List<Expression> results = new ArrayList<>(choice.results());
         results.add(choice.otherwise());

@@ -129,6 +129,8 @@ public record PlannerSettings(
     PARTITION_REUSE,
     /** Sending only the keys of the probe rows to the owners of a partitioned build side. */
     REMOTE_LOOKUPS,
+    /** Computing an expression on the small join input that it reads, in place of its operands. */
+    EARLY_PROJECTIONS,
     /** Building a hash table on the output of another join. */
     BUSHY_JOINS,
     /** Indexing a build side by the inequalities and disjunctions of the join condition. */
@@ -223,6 +225,7 @@ public record PlannerSettings(
                 Optimization.PARTITION_SPLITTING,
                 Optimization.PARTITION_REUSE,
                 Optimization.RANGE_FILTERS,
+                Optimization.EARLY_PROJECTIONS,
                 Optimization.DEFERRED_JOINS,
                 Optimization.CTE_INLINING,
                 Optimization.REPLICATION,

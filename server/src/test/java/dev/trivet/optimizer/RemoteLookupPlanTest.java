@@ -4,6 +4,8 @@ import static dev.trivet.optimizer.TestPlanner.SILTMARK;
 import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.columnar.DataType;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.Routing;
@@ -46,5 +48,17 @@ class RemoteLookupPlanTest {
       })
   void choosesAnotherDistributionWhereALookupLoses(String sql) {
     assertThat(findNodes(SILTMARK.plan(sql), Join.class)).isNotEmpty().noneMatch(Join::isRemote);
+  }
+
+  @Test
+  void repliesWithAPredicatesResultInPlaceOfItsString() {
+    OptimizedPlan plan =
+        SILTMARK.plan(
+            "SELECT sum(CASE WHEN batch_code >= 'A' THEN net_amount END) FROM sales JOIN lots USING (lot_id)");
+
+    Join join = findNodes(plan, Join.class).getFirst();
+    assertThat(join.isRemote()).isTrue();
+    assertThat(Column.getTypes(join.right().outputs()))
+        .containsExactlyInAnyOrder(DataType.BIGINT, DataType.BOOLEAN);
   }
 }

@@ -122,6 +122,30 @@ class JoinReductionTest {
     }
   }
 
+  @Test
+  void earlyProjectionsKeepResultsAndRaiseNoNewError() throws SQLException {
+    for (String joinType : List.of("INNER", "LEFT", "RIGHT", "FULL")) {
+      // Only shop 24, which has no lines, makes the divisor 0.
+      String sql =
+          """
+          SELECT sum(CASE WHEN name LIKE 'a%%' THEN amount END), sum(refund * coalesce(cost / 4, 5)),
+            count(*) FILTER (WHERE name IS NULL), count(*) FILTER (WHERE 1000 / (top_item_id - 984) < -2)
+          FROM lines JOIN shops USING (shop_id) %s JOIN items
+            ON items.item_id = lines.item_id AND (cost > 9 OR refund > 200)
+          """
+              .formatted(joinType);
+      client.execute("RESET ALL; SET trivet.disabled_optimizations = early_projections");
+      List<String> expected = client.selectRows(sql);
+      client.execute("RESET ALL");
+      assertThat(client.selectRows(sql)).as(sql).isEqualTo(expected);
+      for (String other : List.of("checkpoints", "replanning", "remote_lookups")) {
+        client.execute("SET trivet.forced_optimizations = 'early_projections, " + other + "'");
+        client.execute("SET trivet.strategy = " + chooseText("balanced", "materialize_all"));
+        assertThat(client.selectRows(sql)).as(sql).isEqualTo(expected);
+      }
+    }
+  }
+
   /** Also draws an optimization that ends fragments early, or none. */
   private void forceOptimization(String name) throws SQLException {
     client.execute(

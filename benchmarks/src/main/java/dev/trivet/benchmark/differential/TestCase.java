@@ -43,7 +43,7 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
               "replanning, replication, semi_join_reduction, late_lookups, partition_splitting, range_filters";
           case 1 ->
               "replanning, cte_inlining, eager_aggregation, semi_join_reduction, deferred_joins, join_indexes";
-          case 2 -> "checkpoints, partition_reuse, range_filters, join_indexes";
+          case 2 -> "checkpoints, partition_reuse, range_filters, join_indexes, early_projections";
           case 3 -> settings.hashCode() % 2 == 0 ? "remote_lookups" : "remote_lookups, checkpoints";
           default -> settings.hashCode() % 2 == 0 ? "" : "replication, table_copies";
         };

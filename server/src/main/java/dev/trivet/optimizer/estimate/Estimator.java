@@ -108,6 +108,14 @@ public final class Estimator {
         node, keys, (branch, branchKeys) -> estimate(branch).countKeyCombinations(branchKeys));
   }
 
+  /** Returns the type and the domain of {@code expression}, which reads outputs of {@code node}. */
+  public Field deriveField(Expression expression, PlanNode node) {
+    List<Field> fields = domains.deriveFields(node);
+    return new Field(
+        expression.type(),
+        Domains.infer(expression, column -> fields.get(column.findIndex(node.outputs())).domain()));
+  }
+
   public FrequentKeys getFrequentKeys() {
     return frequentKeys;
   }

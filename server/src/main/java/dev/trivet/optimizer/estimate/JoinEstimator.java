@@ -3,6 +3,7 @@ package dev.trivet.optimizer.estimate;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
@@ -39,6 +40,7 @@ public final class JoinEstimator {
   private final JoinCorrections corrections;
   private final UniqueKeyJoins uniqueKeys;
   private final Map<Long, Double> rowCounts = new HashMap<>();
+  private final Map<Column, Long> computedColumnMasks = new HashMap<>();
   private final JoinCycles cycles;
   private final KeyRanges keyRanges;
   private final Estimate allColumns;
@@ -96,6 +98,18 @@ public final class JoinEstimator {
 
   public JoinGraph getGraph() {
     return graph;
+  }
+
+  /** Adds a column of {@code bitCount} packed bits, which one input computes before any join. */
+  public void defineColumn(Column column, Expression definition, int bitCount) {
+    computedColumnMasks.put(column, graph.getMask(Expressions.findColumns(definition)));
+    allColumns.packedBits().put(column, bitCount);
+  }
+
+  /** Like {@link JoinGraph#getMask(Column)}, also for the columns of {@link #defineColumn}. */
+  public long getInputMask(Column column) {
+    Long mask = computedColumnMasks.get(column);
+    return mask == null ? graph.getMask(column) : mask;
   }
 
   /** Returns the estimate of the values of {@code expression} in the inputs, before any join. */

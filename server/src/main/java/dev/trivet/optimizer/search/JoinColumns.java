@@ -18,6 +18,7 @@ import java.util.Set;
  * class that it shares with other inputs, and the join of two sets compares those members.
  */
 final class JoinColumns {
+  final EarlyProjections projections;
   private final JoinGraph graph;
 
   /** Each column of each input, in input order, with the inputs that its conditions read. */
@@ -32,18 +33,19 @@ final class JoinColumns {
 
   private record Member(Column column, long inputMask) {}
 
-  JoinColumns(JoinEstimator estimator) {
+  JoinColumns(JoinEstimator estimator, EarlyProjections projections) {
+    this.projections = projections;
     graph = estimator.getGraph();
-    Set<Column> outputs = PlanNodes.findColumns(graph.outputExpressions());
+    Set<Column> outputs = PlanNodes.findColumns(projections.getOutputExpressions());
     Map<Column, Long> readerMasks = findReaderMasks();
-    graph.inputIndexes().keySet().stream()
+    PlanNodes.concat(graph.inputIndexes().keySet(), projections.getDefinitions().keySet()).stream()
         .sorted(Comparator.comparingInt(Column::id))
         .forEach(
             column ->
                 usages.add(
                     new Usage(
                         column,
-                        graph.getMask(column),
+                        estimator.getInputMask(column),
                         outputs.contains(column),
                         readerMasks.getOrDefault(column, 0L))));
     // A member that is carried anyway is free. The largest input probes, so its member is no
@@ -137,9 +139,8 @@ final class JoinColumns {
     return readerMasks;
   }
 
-  private static void addReader(
-      Map<Column, Long> readerMasks, JoinGraph.Condition condition, long mask) {
-    Expressions.findColumns(condition.predicate())
+  private void addReader(Map<Column, Long> readerMasks, JoinGraph.Condition condition, long mask) {
+    Expressions.findColumns(projections.getPredicate(condition))
         .forEach(column -> readerMasks.merge(column, mask, (first, second) -> first | second));
   }
 }

@@ -80,7 +80,7 @@ final class JoinPair {
         if (dependentJoin == null) {
           addCondition(condition);
         } else {
-          filters.add(condition.predicate());
+          filters.add(columns.projections.getPredicate(condition));
         }
       }
     }
@@ -183,7 +183,7 @@ final class JoinPair {
   private void addCondition(JoinGraph.Condition condition) {
     Predicates.Equality equality = condition.findKey(left.mask(), right.mask());
     if (equality == null) {
-      residual.add(condition.predicate());
+      residual.add(columns.projections.getPredicate(condition));
       return;
     }
     JoinProblem.Operand leftOperand = createOperand(equality.left(), computedLeftKeys);

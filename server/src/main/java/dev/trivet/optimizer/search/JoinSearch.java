@@ -8,6 +8,7 @@ import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,8 +47,13 @@ final class JoinSearch {
     this.estimator = estimator;
     strategy = context.settings().strategy();
     graph = estimator.getGraph();
-    columns = new JoinColumns(estimator);
+    columns = new JoinColumns(estimator, new EarlyProjections(context, estimator));
     connectivity = new JoinConnectivity(graph);
+  }
+
+  /** Returns the graph's outputs, over the columns of the result of {@link #search}. */
+  List<Expression> getOutputExpressions() {
+    return columns.projections.getOutputExpressions();
   }
 
   /** Returns the join of all inputs, given each input's candidates. */
@@ -167,7 +173,9 @@ final class JoinSearch {
         frontier.map(
             candidate ->
                 candidate.addOperator(
-                    input -> PlanNodes.selectColumns(input, set.columns()),
+                    input ->
+                        PlanNodes.defineColumns(
+                            input, set.columns(), columns.projections.getDefinitions()),
                     set.size(),
                     candidate
                         .distribution()

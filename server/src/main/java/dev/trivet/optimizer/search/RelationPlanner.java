@@ -125,12 +125,13 @@ final class RelationPlanner {
                       new PageSkipping(context, scan, joins).estimateReadFraction(1L << index)))
               : plan(input, findInputKeyLists(joins, index, outputKeyLists)));
     }
-    JoinSet joined = new JoinSearch(context, joins, outputKeyLists).search(inputs);
+    JoinSearch search = new JoinSearch(context, joins, outputKeyLists);
+    List<Expression> outputs = search.getOutputExpressions();
     return addProjections(
-        joined.frontier(),
+        search.search(inputs).frontier(),
         root,
-        List.of(graph.outputExpressions()),
-        node -> PlanNodes.createProject(node, root.outputs(), graph.outputExpressions()));
+        List.of(outputs),
+        node -> PlanNodes.createProject(node, root.outputs(), outputs));
   }
 
   private List<List<Column>> findInputKeyLists(

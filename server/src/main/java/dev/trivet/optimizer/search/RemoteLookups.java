@@ -89,7 +89,7 @@ final class RemoteLookups {
     List<Column> pending = new ArrayList<>();
     List<Column> payload = new ArrayList<>();
     for (Column column : usedColumns) {
-      long mask = problem.estimator().getGraph().getMask(column);
+      long mask = problem.estimator().getInputMask(column);
       ((mask & problem.probeMask()) != 0 ? pending : payload).add(column);
     }
     List<Column> keys = problem.keys().stream().map(key -> key.probe().column()).toList();
