@@ -78,6 +78,17 @@ class RemoteLookupTest {
         SELECT i.color, count(*), count(i.cost), max(f.note) FROM facts f
         LEFT JOIN items i ON i.id = f.hot_id GROUP BY 1
         """,
+        // Few keys have a match, so the replies are sparse.
+        """
+        SELECT count(*), count(i.id), sum(i.wide % 1000 * f.store), max(i.color) FROM facts f
+        LEFT JOIN items i ON i.id = f.item_id AND i.cost < 9
+        """,
+        // The first requests are sent early for the top-N threshold, and the build key is an
+        // output.
+        """
+        SELECT f.store * i.cost, i.id, f.wide FROM facts f JOIN items i ON i.id = f.item_id
+        ORDER BY 1 DESC, 3 LIMIT 20
+        """,
         "SELECT count(*), max(note) FROM facts WHERE item_id IN (SELECT id / 2 FROM items)",
         """
         SELECT count(*), max(note) FROM facts f

@@ -22,9 +22,13 @@ public record BitRowCodec(RowLayout layout, int skippedBitCount) {
     output.writePadding();
   }
 
-  /** Sets row {@code i} of {@code words} to row {@code rows[start + i]} of {@code encoded}. */
-  public void gatherRows(byte[] encoded, char[] rows, int start, int count, long[][] words) {
-    ByteInput input = new ByteInput(encoded, 0);
+  /**
+   * Sets row {@code i} of {@code words} to row {@code rows[start + i]} of {@code source}, which
+   * does not advance.
+   */
+  public void gatherRows(ByteInput source, char[] rows, int start, int count, long[][] words) {
+    byte[] encoded = source.data;
+    ByteInput input = new ByteInput(encoded, source.position);
     int rowCount = input.readVarInt();
     int offset = input.getPosition();
     for (int word = 0; word < words.length; word++) {

@@ -204,7 +204,7 @@ public final class LookupSender implements BatchSink {
 
   /** Covers a request's indexes, and the larger of the request and its reply. */
   private long getReplyBytes(long rowCount) {
-    int bitCount = Math.max(spec.keyLayout.getBitCount(), spec.replyCodec.getRowBitCount());
+    int bitCount = Math.max(spec.keyLayout.getBitCount(), spec.buildRowCodec.getRowBitCount());
     return rowCount * (Character.SIZE + bitCount) / Byte.SIZE;
   }
 

@@ -5,7 +5,6 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.ByteInput;
-import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.KeySetCodec;
 import dev.trivet.exchange.RequestExchange;
 import dev.trivet.execution.OperatorContext;
@@ -19,7 +18,7 @@ public final class LookupServer {
   private final OperatorContext context;
   private final Function<Batch, long[][]> finder;
   private final KeySetCodec codec = new KeySetCodec();
-  private final ByteOutput output = new ByteOutput();
+  private final ReplyCodec replyCodec;
   private final RowUnpacker keyUnpacker;
   private final long[] packedKeys;
   private long[][] replyWords;
@@ -28,9 +27,10 @@ public final class LookupServer {
     this.spec = spec;
     this.context = context;
     finder = SplitLookup.openFinder(side);
+    replyCodec = new ReplyCodec(spec.buildRowCodec);
     keyUnpacker = new RowUnpacker(spec.keyLayout);
     packedKeys = new long[context.getBatchRowCount()];
-    replyWords = new long[spec.replyCodec.layout().getWordCount()][0];
+    replyWords = new long[spec.buildRowCodec.layout().getWordCount()][0];
   }
 
   /** Answers the requests to {@code task} until all senders have finished. */
@@ -54,9 +54,7 @@ public final class LookupServer {
         System.arraycopy(words[word], 0, replyWords[word], start, rowCount);
       }
     }
-    output.clear();
-    spec.replyCodec.encodeRows(replyWords, keyCount, output);
-    return output.toByteArray();
+    return replyCodec.encodeReply(replyWords, keyCount);
   }
 
   /** Returns probe rows that have only their key columns. */

@@ -31,6 +31,9 @@ public final class LookupSpec {
   /** A key is read with one word access, and is never negative. */
   public static final int MAX_KEY_BIT_COUNT = 56;
 
+  /** Saving fewer bits for each key does not repay the two passes of a sparse reply. */
+  private static final int MIN_SAVED_BIT_COUNT = 4;
+
   private static final Column ORIGIN_TASK =
       new Column(Integer.MAX_VALUE, "origin_task", DataType.BIGINT);
 
@@ -39,7 +42,7 @@ public final class LookupSpec {
 
   final boolean keepsUnmatchedRows;
   final int probeColumnCount;
-  final BitRowCodec replyCodec;
+  final BitRowCodec buildRowCodec;
 
   /** The indexes of the keys among the probe columns, and of the others. */
   final int[] keyIndexes;
@@ -65,7 +68,7 @@ public final class LookupSpec {
     joinSpec = new JoinSpec(join, fields, domains.deriveFields(join.right()));
     keepsUnmatchedRows = join.type().keepsUnmatchedLeft();
     probeColumnCount = columns.size();
-    replyCodec = SplitLookup.createCodec(joinSpec);
+    buildRowCodec = SplitLookup.createCodec(joinSpec);
     List<Column> keys = join.keys().stream().map(JoinKey::left).distinct().toList();
     keyIndexes = Column.findIndexes(keys, columns);
     otherIndexes =
@@ -84,6 +87,11 @@ public final class LookupSpec {
     return type == JoinType.INNER
         && probeKey.type().isOrderedLong()
         && probeKey.type().equals(buildKey.type());
+  }
+
+  /** Returns whether a reply omits the rows of the keys that have no match. */
+  public static boolean usesSparseReply(double rowBitCount, double matchFraction) {
+    return rowBitCount * (1 - matchFraction) >= MIN_SAVED_BIT_COUNT;
   }
 
   /** Returns the number of rows for one owner at which their keys are sent. */

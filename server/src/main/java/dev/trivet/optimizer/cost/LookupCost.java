@@ -30,7 +30,7 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
    * The parts of a lookup's probe rows; {@code pending} excludes the keys. All have the probe's row
    * count.
    */
-  public record Rows(RowSize pending, RowSize keys, RowSize payloads) {}
+  public record Rows(RowSize pending, RowSize keys, RowSize payloads, double matchFraction) {}
 
   public static long getMaxPoolBytes(CostModel model) {
     return (long) (MAX_POOL_FRACTION * model.getMemoryLimitBytes());
@@ -56,8 +56,11 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
         KEY_OVERHEAD_BITS
             + Math.max(0, rows.keys.packedBits() - Math.log(requestKeyCount) / Math.log(2));
     RowSize requests = new RowSize(rowCount, rows.keys.columnCount(), keyBits, 0, 0);
-    RowSize replies =
-        new RowSize(rowCount, rows.payloads.columnCount(), rows.payloads.packedBits() + 1, 0, 0);
+    double replyBits = rows.payloads.packedBits() + 1;
+    if (LookupSpec.usesSparseReply(replyBits, rows.matchFraction)) {
+      replyBits = 1 + replyBits * rows.matchFraction;
+    }
+    RowSize replies = new RowSize(rowCount, 1, replyBits, 0, 0);
 
     double transferNanos = CpuCosts.getTransferNanos(requests) + CpuCosts.getTransferNanos(replies);
     // The pending rows exceed the processor's cache, so holding a row costs as much as sending it.

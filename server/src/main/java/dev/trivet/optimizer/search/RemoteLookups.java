@@ -97,7 +97,8 @@ final class RemoteLookups {
         new LookupCost.Rows(
             estimateSize(problem, pending, probe),
             estimateSize(problem, keys, probe),
-            estimateSize(problem, payload, probe));
+            estimateSize(problem, payload, probe),
+            problem.matchFraction());
     return isPacked(rows.keys(), LookupSpec.MAX_KEY_BIT_COUNT)
             && isPacked(rows.payloads(), MAX_PAYLOAD_BITS)
             && (problem.type().testsExistence()
