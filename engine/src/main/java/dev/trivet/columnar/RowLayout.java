@@ -39,6 +39,7 @@ public final class RowLayout {
   private final List<Slot> slots = new ArrayList<>();
   private final List<DataType> stringTypes = new ArrayList<>();
   private int[] wordBits = new int[0];
+  private int totalBitCount;
 
   public RowLayout(List<Field> fields) {
     this(fields, 0);
@@ -85,7 +86,7 @@ public final class RowLayout {
   }
 
   public int getBitCount() {
-    return Arrays.stream(wordBits).sum();
+    return totalBitCount;
   }
 
   public int getStringCount() {
@@ -130,6 +131,7 @@ public final class RowLayout {
       wordBits = Arrays.copyOf(wordBits, word + 1);
     }
     wordBits[word] += bitCount;
+    totalBitCount += bitCount;
     return new BitRange(word, wordBits[word] - bitCount, bitCount);
   }
 

@@ -12,11 +12,11 @@ import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.remote.LookupSender;
 import dev.trivet.execution.remote.LookupServer;
 import dev.trivet.execution.remote.LookupSpec;
+import dev.trivet.execution.remote.ReplyJoiner;
 import dev.trivet.io.Futures;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
-import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
@@ -121,12 +121,9 @@ final class RemoteJoinPipeline implements Pipeline {
         new LookupSender.Lane(
             scope.task, executor.getTaskCount(), budgetFraction, maxPoolBytes, needsEarlyRows);
     UnaryOperator<BatchSink> senderFactory =
-        sink ->
-            chargeCalls(
-                exchange,
-                LookupSender.create(
-                    spec, lane, requests, executor.context, chargeCalls(join, sink)));
-    profileExchange(input).run(LaneSinks.wrapEach(outputs, senderFactory));
+        sink -> LookupSender.create(spec, lane, requests, executor.context, sink);
+    profileExchange(sinks -> input.run(LaneSinks.wrapEach(sinks, senderFactory)))
+        .run(LaneSinks.wrapEach(outputs, sink -> new ReplyJoiner(spec, sink)));
   }
 
   /** Such an exchange asks for its buffers only when a window is full and can no longer yield. */
@@ -162,24 +159,6 @@ final class RemoteJoinPipeline implements Pipeline {
     joinedRows.run(
         LaneSinks.wrapEach(
             outputs, sink -> mapBatches(batch -> batch.selectColumns(outputIndexes), sink)));
-  }
-
-  /** Returns {@code sink}, whose work the profile attributes to {@code node}. */
-  private BatchSink chargeCalls(PlanNode node, BatchSink sink) {
-    WorkMeter meter = executor.getProfiler(node).meter;
-    return new ForwardingSink(sink) {
-      @Override
-      public void accept(Batch batch) {
-        try (WorkMeter.Activation _ = meter.activate()) {
-          downstream.accept(batch);
-        }
-      }
-
-      @Override
-      public void finish() {
-        meter.runTask(downstream::finish);
-      }
-    };
   }
 
   private Pipeline profileExchange(Pipeline pipeline) {

@@ -9,7 +9,7 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowPacker;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.KeySetCodec;
-import dev.trivet.exchange.PartitionedRows;
+import dev.trivet.exchange.BlockPartitions;
 import dev.trivet.exchange.RequestExchange;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
@@ -17,8 +17,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Joins one lane's probe rows. They wait by owner, and one request has the keys of all rows that
- * wait for an owner. Those rows are joined when its reply arrives.
+ * Looks up one lane's probe rows. They wait by owner, and one request has the keys of all rows that
+ * wait for an owner. Those rows are emitted when its reply arrives.
  *
  * <p>Messages cost the same at any size, so rows wait as long as memory allows: first the exchange
  * buffers, and then the join's part of the pool. Then the owners with the most rows go first.
@@ -44,7 +44,7 @@ public final class LookupSender implements BatchSink {
       int task, int taskCount, double budgetFraction, long maxPoolBytes, boolean needsEarlyRows) {}
 
   /** {@code replyIndexes} has the index of each row's key in the reply. */
-  private record OpenRequest(PartitionedRows.Run rows, char[] replyIndexes) {}
+  private record OpenRequest(BlockPartitions.Run rows, char[] replyIndexes) {}
 
   private final LookupSpec spec;
   private final Lane lane;
@@ -54,8 +54,8 @@ public final class LookupSender implements BatchSink {
   private final MemoryReservation memory;
   private final RowPacker pendingPacker;
   private final RowPacker keyPacker;
-  private final PartitionedRows pendingRows;
-  private final ReplyJoiner joiner;
+  private final BlockPartitions pendingRows;
+  private final ReplyCodec replyCodec;
   private final KeySetCodec codec = new KeySetCodec();
   private final ByteOutput output = new ByteOutput();
   private final Map<Integer, OpenRequest> openRequests = new HashMap<>();
@@ -80,13 +80,15 @@ public final class LookupSender implements BatchSink {
     pendingPacker = new RowPacker(spec.pendingLayout);
     keyPacker = new RowPacker(spec.keyLayout);
     pendingRows =
-        new PartitionedRows(spec.pendingLayout, lane.taskCount, context.getBatchRowCount());
-    joiner = new ReplyJoiner(spec, downstream);
+        new BlockPartitions(spec.pendingLayout, lane.taskCount, context.getBatchRowCount());
+    replyCodec = new ReplyCodec(spec);
     remainingEarlyRequestCount =
         lane.needsEarlyRows ? Math.ceilDiv(lane.taskCount, OWNERS_PER_EARLY_REQUEST) : 0;
   }
 
-  /** Returns a sink of the probe rows, which passes the join's outputs to {@code downstream}. */
+  /**
+   * Returns a sink of the probe rows, which emits them packed and followed by their build words.
+   */
   public static BatchSink create(
       LookupSpec spec,
       Lane lane,
@@ -116,7 +118,7 @@ public final class LookupSender implements BatchSink {
       var _ = trySendLargestRequest();
     }
     while (client.hasReply() || openRequests.size() > lane.taskCount) {
-      joinReply();
+      emitReply();
     }
     reserveMemory();
   }
@@ -129,7 +131,7 @@ public final class LookupSender implements BatchSink {
       reserveMemory();
     }
     while (!openRequests.isEmpty()) {
-      joinReply();
+      emitReply();
     }
     memory.close();
     client.finish();
@@ -164,7 +166,7 @@ public final class LookupSender implements BatchSink {
   }
 
   private void sendRequest(int owner) {
-    PartitionedRows.Run rows = pendingRows.takeRun(owner);
+    BlockPartitions.Run rows = pendingRows.takeRun(owner);
     int rowCount = rows.getRowCount();
     if (rowCount == 0) {
       return;
@@ -182,16 +184,16 @@ public final class LookupSender implements BatchSink {
   }
 
   /** Waits for any reply, and emits the rows of its request. */
-  private void joinReply() {
+  private void emitReply() {
     RequestExchange.Reply reply = client.takeReply();
     OpenRequest request = requireNonNull(openRequests.remove(reply.id()));
-    joiner.openReply(reply.payload(), request.replyIndexes);
+    replyCodec.openReply(reply.payload(), request.replyIndexes);
     pendingRows.readRun(
         request.rows,
         pending -> {
           context.checkpoint();
           if (downstream.needsInput()) {
-            joiner.joinRows(pending);
+            downstream.accept(replyCodec.appendBuildWords(pending));
           }
         });
     pendingRows.releaseRun(request.rows);
@@ -214,12 +216,12 @@ public final class LookupSender implements BatchSink {
     return bytes - bytes % RESERVATION_STEP_BYTES;
   }
 
-  /** Joins rows until the remaining ones fit. */
+  /** Emits rows until the remaining ones fit. */
   private void reserveMemory() {
     while (!tryResizeMemory()) {
       while (replyBytes < pendingRows.getTotalBytes() / ROW_BYTES_PER_REPLY_BYTE
           && trySendLargestRequest()) {}
-      joinReply();
+      emitReply();
     }
   }
 

@@ -27,7 +27,7 @@ public final class LookupServer {
     this.spec = spec;
     this.context = context;
     finder = SplitLookup.openFinder(side);
-    replyCodec = new ReplyCodec(spec.buildRowCodec);
+    replyCodec = new ReplyCodec(spec);
     keyUnpacker = new RowUnpacker(spec.keyLayout);
     packedKeys = new long[context.getBatchRowCount()];
     replyWords = new long[spec.buildRowCodec.layout().getWordCount()][0];

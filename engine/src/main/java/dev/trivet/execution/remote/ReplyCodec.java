@@ -1,8 +1,12 @@
 package dev.trivet.execution.remote;
 
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.BitRowCodec;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ByteOutput;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -12,25 +16,31 @@ import java.util.BitSet;
 final class ReplyCodec {
   private final BitRowCodec rowCodec;
   private final ByteOutput output = new ByteOutput();
-  private int[] rows = new int[0];
+  private final MatchSelector selector;
+  private char[] keyRows = {};
   private ByteInput reply = new ByteInput(new byte[0], 0);
   private char[] rowIndexes = {};
+  private long[][] buildWords;
   private int readRowCount;
 
-  ReplyCodec(BitRowCodec rowCodec) {
-    this.rowCodec = rowCodec;
+  ReplyCodec(LookupSpec spec) {
+    rowCodec = spec.buildRowCodec;
+    selector = new MatchSelector(spec);
+    buildWords = new long[rowCodec.layout().getWordCount()][0];
   }
 
   /** Returns the reply with the {@code words} of {@code keyCount} keys, which it overwrites. */
   byte[] encodeReply(long[][] words, int keyCount) {
-    int matchCount = countMatches(words[0], keyCount);
+    int matchCount = selector.countMatches(words[0], keyCount);
     boolean isSparse =
         LookupSpec.usesSparseReply(rowCodec.getRowBitCount(), (double) matchCount / keyCount);
     output.clear();
     output.writeVarLong(isSparse ? keyCount : 0);
     if (isSparse) {
-      writeBitmap(retainMatches(words, keyCount), keyCount);
+      int[] matches = selector.selectMatches(words[0], keyCount);
+      writeBitmap(matches, matchCount, keyCount);
       for (long[] word : words) {
+        compactWords(word, matches, matchCount);
         word[matchCount] = 0;
       }
     }
@@ -45,37 +55,30 @@ final class ReplyCodec {
     readRowCount = 0;
     int bitCount = reply.readVarInt();
     if (bitCount > 0) {
-      int[] keyRows = findKeyRows(reply.readBytes(Math.ceilDiv(bitCount, Byte.SIZE)), bitCount);
+      findKeyRows(reply.readBytes(Math.ceilDiv(bitCount, Byte.SIZE)), bitCount);
       for (int i = 0; i < keyIndexes.length; i++) {
-        keyIndexes[i] = (char) keyRows[keyIndexes[i]];
+        keyIndexes[i] = keyRows[keyIndexes[i]];
       }
     }
   }
 
-  /** Outputs the words of the next {@code count} probe rows. */
-  void readWords(int count, long[][] words) {
-    rowCodec.gatherRows(reply, rowIndexes, readRowCount, count, words);
-    readRowCount += count;
-  }
-
-  /** Keeps the rows of {@code words} that have a match, and returns their number. */
-  int retainMatches(long[][] words, int rowCount) {
-    if (countMatches(words[0], rowCount) == rowCount) {
-      return rowCount;
+  /** Returns the request's next rows followed by their build words, until the next call. */
+  Batch appendBuildWords(Batch pending) {
+    int rowCount = pending.rowCount();
+    if (buildWords[0].length < rowCount) {
+      buildWords = new long[buildWords.length][Math.max(rowCount, 2 * buildWords[0].length)];
     }
-    int count = selectMatches(words[0], rowCount, reserveRows(rowCount));
-    for (long[] word : words) {
-      compactWords(word, rows, count);
+    rowCodec.gatherRows(reply, rowIndexes, readRowCount, rowCount, buildWords);
+    readRowCount += rowCount;
+    int pendingCount = pending.columns().length;
+    Vector[] columns = Arrays.copyOf(pending.columns(), pendingCount + buildWords.length);
+    for (int word = 0; word < buildWords.length; word++) {
+      columns[pendingCount + word] = new LongVector(buildWords[word], null);
     }
-    return count;
+    return new Batch(rowCount, columns);
   }
 
-  /** Returns the indexes that {@link #retainMatches} kept, unless it kept all. */
-  int[] getRetainedRows() {
-    return rows;
-  }
-
-  private void writeBitmap(int matchCount, int keyCount) {
+  private void writeBitmap(int[] rows, int matchCount, int keyCount) {
     byte[] bitmap = new byte[Math.ceilDiv(keyCount, Byte.SIZE)];
     for (int i = 0; i < matchCount; i++) {
       bitmap[rows[i] >>> 3] |= (byte) (1 << (rows[i] & 7));
@@ -83,41 +86,16 @@ final class ReplyCodec {
     output.writeBytes(bitmap, 0, bitmap.length);
   }
 
-  private int[] findKeyRows(byte[] bitmap, int keyCount) {
+  private void findKeyRows(byte[] bitmap, int keyCount) {
     int unmatchedRow = BitSet.valueOf(bitmap).cardinality();
-    int[] keyRows = reserveRows(keyCount);
+    if (keyRows.length < keyCount) {
+      keyRows = new char[keyCount + keyCount / 4];
+    }
     for (int key = 0, row = 0; key < keyCount; key++) {
       int flag = (bitmap[key >>> 3] >>> (key & 7)) & 1;
-      keyRows[key] = unmatchedRow + ((row - unmatchedRow) & -flag);
+      keyRows[key] = (char) (unmatchedRow + ((row - unmatchedRow) & -flag));
       row += flag;
     }
-    return keyRows;
-  }
-
-  private int[] reserveRows(int count) {
-    if (rows.length < count) {
-      rows = new int[count + count / 4];
-    }
-    return rows;
-  }
-
-  private int countMatches(long[] firstWords, int rowCount) {
-    int matchBit = rowCodec.skippedBitCount();
-    long count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      count += (firstWords[row] >>> matchBit) & 1;
-    }
-    return (int) count;
-  }
-
-  private int selectMatches(long[] firstWords, int rowCount, int[] selection) {
-    int matchBit = rowCodec.skippedBitCount();
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      selection[count] = row;
-      count += (int) (firstWords[row] >>> matchBit) & 1;
-    }
-    return count;
   }
 
   private static void compactWords(long[] words, int[] selection, int count) {

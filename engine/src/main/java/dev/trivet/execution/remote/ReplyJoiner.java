@@ -3,47 +3,68 @@ package dev.trivet.execution.remote;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.join.SplitLookup;
+import java.util.Arrays;
 
-/** Joins one lane's pending rows with their replies. It drops unmatched rows before unpacking. */
-final class ReplyJoiner {
+/**
+ * Completes the join of a {@link LookupSender}'s rows. It drops unmatched rows before unpacking.
+ */
+public final class ReplyJoiner implements BatchSink {
   private final LookupSpec spec;
+  private final BatchSink downstream;
   private final SplitLookup lookup;
+  private final MatchSelector selector;
   private final RowUnpacker keyUnpacker;
   private final RowUnpacker otherUnpacker;
+  private final int pendingColumnCount;
   private final BatchGatherer gatherer;
-  private final ReplyCodec codec;
-  private long[][] buildWords;
+  private final long[][] buildWords;
 
-  ReplyJoiner(LookupSpec spec, BatchSink downstream) {
+  public ReplyJoiner(LookupSpec spec, BatchSink downstream) {
     this.spec = spec;
+    this.downstream = downstream;
     lookup = new SplitLookup(spec.joinSpec, downstream);
-    codec = new ReplyCodec(spec.buildRowCodec);
+    selector = new MatchSelector(spec);
     keyUnpacker = new RowUnpacker(spec.keyLayout);
     otherUnpacker = new RowUnpacker(spec.pendingLayout);
-    gatherer = new BatchGatherer(spec.pendingLayout.getPackedTypes().size());
-    buildWords = new long[spec.buildRowCodec.layout().getWordCount()][0];
+    pendingColumnCount = spec.pendingLayout.getPackedTypes().size();
+    buildWords = new long[spec.buildRowCodec.layout().getWordCount()][];
+    gatherer = new BatchGatherer(pendingColumnCount + buildWords.length);
   }
 
-  /** Starts on a request's rows. {@code keyIndexes} has the index of each one's key. */
-  void openReply(byte[] reply, char[] keyIndexes) {
-    codec.openReply(reply, keyIndexes);
-  }
-
-  /** Joins the request's next rows, which are packed by {@link LookupSpec#pendingLayout}. */
-  void joinRows(Batch pending) {
-    int rowCount = pending.rowCount();
-    if (buildWords[0].length < rowCount) {
-      buildWords = new long[buildWords.length][Math.max(rowCount, 2 * buildWords[0].length)];
-    }
-    codec.readWords(rowCount, buildWords);
-    int keptCount = spec.keepsUnmatchedRows ? rowCount : codec.retainMatches(buildWords, rowCount);
-    Batch kept = gatherer.filter(pending, codec.getRetainedRows(), keptCount);
+  @Override
+  public void accept(Batch answered) {
+    Batch kept = spec.keepsUnmatchedRows ? answered : retainMatches(answered);
     if (kept.rowCount() > 0) {
+      Arrays.setAll(buildWords, word -> getBuildWords(kept, word));
       lookup.emitRows(unpackRows(kept), buildWords);
     }
+  }
+
+  @Override
+  public void finish() {
+    downstream.finish();
+  }
+
+  @Override
+  public boolean needsInput() {
+    return downstream.needsInput();
+  }
+
+  private Batch retainMatches(Batch answered) {
+    long[] firstWords = getBuildWords(answered, 0);
+    int rowCount = answered.rowCount();
+    int matchCount = selector.countMatches(firstWords, rowCount);
+    return matchCount == rowCount
+        ? answered
+        : gatherer.gather(answered, selector.selectMatches(firstWords, rowCount), matchCount);
+  }
+
+  private long[] getBuildWords(Batch answered, int word) {
+    return ((LongVector) answered.getColumn(pendingColumnCount + word)).values();
   }
 
   private Batch unpackRows(Batch packed) {

@@ -32,6 +32,9 @@ public final class ProgressExtrapolator {
   /** Limits how far the first rows of a scan are extrapolated. */
   private static final double MIN_FRACTION = 0.02;
 
+  /** A lookup answers frequent and NULL keys first, so fewer of its rows are a biased sample. */
+  private static final double MIN_ANSWERED_FRACTION = 0.95;
+
   /** So many rows on each task show that the rows read so far are not all without a match. */
   private static final long MIN_MATCHED_TASK_ROW_COUNT = 2048;
 
@@ -135,6 +138,15 @@ public final class ProgressExtrapolator {
                 rowCount,
                 progress.getScanFraction(index, tableRowCounts.applyAsLong(scan)),
                 isRepresentative((double) progress.readRowCounts()[index]));
+      }
+      case Exchange exchange when exchange.routing() instanceof Routing.Lookup -> {
+        Output sent = getOutput(exchange.input());
+        yield new Output(
+            rowCount,
+            sent.fraction,
+            sent.isReliable
+                && isRepresentative(rowCount)
+                && rowCount >= MIN_ANSWERED_FRACTION * sent.rowCount);
       }
       case Exchange exchange -> {
         Output sent = getOutput(exchange.input());

@@ -11,9 +11,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One lane's packed rows, held as {@link Blocks blocks} for each of several partitions. */
-public final class PartitionedRows {
+public final class BlockPartitions {
   /** The open blocks of a few hundred partitions fit the second-level cache together. */
-  public static final int MAX_BLOCK_BYTES = 2048;
+  private static final int MAX_BLOCK_BYTES = 2048;
+
+  private static final int CACHE_LINE_BYTES = 64;
 
   private static final ArrayPool<byte[]> ARRAYS = new ArrayPool<>(() -> new byte[MAX_BLOCK_BYTES]);
 
@@ -35,7 +37,11 @@ public final class PartitionedRows {
   private final Run[] openRuns;
   private long totalBytes;
 
-  public PartitionedRows(RowLayout layout, int partitionCount, int batchRowCount) {
+  /** Keeps the compiler from removing the loads of {@link #prefetchRun}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
+  public BlockPartitions(RowLayout layout, int partitionCount, int batchRowCount) {
     openRuns = new Run[partitionCount];
     Arrays.setAll(openRuns, _ -> new Run());
     cursor = new BlockCursor(layout, batchRowCount);
@@ -101,6 +107,7 @@ public final class PartitionedRows {
 
   /** Passes the packed rows of {@code run} to {@code consumer}, in the order of their arrival. */
   public void readRun(Run run, Consumer<Batch> consumer) {
+    prefetchRun(run);
     Iterator<byte[]> blocks = run.blocks.iterator();
     BooleanSupplier blockOpener =
         () -> {
@@ -117,6 +124,7 @@ public final class PartitionedRows {
 
   /** Outputs the low {@code bitCount} bits of the first word of each row of {@code run}. */
   public void readLowBits(Run run, int bitCount, long[] output) {
+    prefetchRun(run);
     int start = 0;
     for (byte[] block : run.blocks) {
       int end = start + Blocks.getRowCount(Blocks.wrap(block), 0);
@@ -132,6 +140,20 @@ public final class PartitionedRows {
         ARRAYS.recycleArray(block);
       }
     }
+  }
+
+  /** The blocks are too short for the processor's prefetcher, but these loads all overlap. */
+  private void prefetchRun(Run run) {
+    int sum = 0;
+    for (byte[] block : run.blocks) {
+      sum += block.length;
+    }
+    for (byte[] block : run.blocks) {
+      for (int offset = 0; offset < block.length; offset += CACHE_LINE_BYTES) {
+        sum += block[offset];
+      }
+    }
+    prefetchedSum = sum;
   }
 
   private void addBlock(Run run, byte[] block) {
