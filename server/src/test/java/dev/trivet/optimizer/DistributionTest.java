@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Test;
 class DistributionTest {
   private static final TestPlanner KEYED = TestPlanner.SILTMARK;
   private static final TestPlanner RANDOM = KEYED.withRandomLayout();
+  private static final TestPlanner REPARTITIONING =
+      RANDOM.withSetting("disabled_optimizations", "remote_lookups");
   private static final String BASKET_JOIN =
       "SELECT sum(quantity * line_count) FROM sales JOIN baskets USING (basket_id)";
 
@@ -32,7 +34,7 @@ class DistributionTest {
     OptimizedPlan keyed = KEYED.plan(BASKET_JOIN);
     assertThat(findNodes(keyed, PerBucket.class)).hasSize(1);
     assertThat(findHashRoutings(keyed)).isEmpty();
-    assertThat(findHashRoutings(RANDOM.plan(BASKET_JOIN)))
+    assertThat(findHashRoutings(REPARTITIONING.plan(BASKET_JOIN)))
         .extracting(Routing.Hash::owners)
         .containsExactly(Owners.HASH_TASKS, Owners.HASH_TASKS);
   }
@@ -101,7 +103,7 @@ class DistributionTest {
   @Test
   void regroupsNullKeysThatAnOuterJoinLeftOnTheirTasks() {
     OptimizedPlan plan =
-        RANDOM.plan(
+        REPARTITIONING.plan(
             "SELECT s.lot_id, max(unit_cost) FROM sales s LEFT JOIN lots USING (lot_id) GROUP BY s.lot_id");
     List<Routing.Hash> routings = findHashRoutings(plan);
     assertThat(routings).anyMatch(Routing.Hash::nullKeysLocal);
