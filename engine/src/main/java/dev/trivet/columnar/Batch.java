@@ -1,5 +1,7 @@
 package dev.trivet.columnar;
 
+import java.util.Arrays;
+
 /**
  * Rows in columnar form. A batch may have no columns.
  *
@@ -23,5 +25,12 @@ public record Batch(int rowCount, Vector... columns) {
       selected[i] = columns[indexes[i]];
     }
     return new Batch(rowCount, selected);
+  }
+
+  /** Returns a view of the columns, followed by {@code column}. */
+  public Batch appendColumn(Vector column) {
+    Vector[] all = Arrays.copyOf(columns, columns.length + 1);
+    all[columns.length] = column;
+    return new Batch(rowCount, all);
   }
 }

@@ -56,19 +56,18 @@ final class BlockCursor {
     return rowCount == 0 ? null : buildPackedBatch(rowCount);
   }
 
-  /** Starts on the block at the position of {@code message}, and moves that past the block. */
-  void openBlock(ByteBuffer message) {
-    int offset = message.position();
-    message.position(offset + Blocks.getLength(message, offset));
-    boolean isCompressed = Blocks.getRowCount(message, offset) < 0;
+  /** Starts on the block at {@code offset} of {@code message}, and returns its end. */
+  int openBlock(byte[] message, int offset) {
+    ByteBuffer headers = Blocks.wrap(message);
+    int end = offset + Blocks.getLength(headers, offset);
+    boolean isCompressed = Blocks.getRowCount(headers, offset) < 0;
     payloadBytes =
-        isCompressed
-            ? BlockCompression.decompressBlock(message.array(), offset, rowBytes)
-            : message.array();
-    blockRowCount = Math.abs(Blocks.getRowCount(message, offset));
+        isCompressed ? BlockCompression.decompressBlock(message, offset, rowBytes) : message;
+    blockRowCount = Math.abs(Blocks.getRowCount(headers, offset));
     blockRow = 0;
     rowOffset = (isCompressed ? 0 : offset) + Blocks.HEADER_BYTES;
-    stringEnd = isCompressed ? payloadBytes.length : message.position();
+    stringEnd = isCompressed ? payloadBytes.length : end;
+    return end;
   }
 
   private void decodeRows(int firstRow, int count) {

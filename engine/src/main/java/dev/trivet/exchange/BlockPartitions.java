@@ -114,7 +114,7 @@ public final class BlockPartitions {
           if (!blocks.hasNext()) {
             return false;
           }
-          cursor.openBlock(Blocks.wrap(blocks.next()));
+          var _ = cursor.openBlock(blocks.next(), 0);
           return true;
         };
     for (Batch packed; (packed = cursor.readPackedRows(blockOpener)) != null; ) {

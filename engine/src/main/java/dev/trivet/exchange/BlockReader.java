@@ -4,7 +4,6 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowUnpacker;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -16,7 +15,8 @@ final class BlockReader implements BatchReader {
   private final AtomicInteger openReaderCount;
   private final BlockCursor cursor;
   private final RowUnpacker unpacker;
-  private ByteBuffer message = ByteBuffer.allocate(0);
+  private byte[] message = {};
+  private int blockOffset;
   private boolean closed;
 
   /** Returns readers that share the blocks of {@code inbox}. Closing all discards the rest. */
@@ -52,14 +52,15 @@ final class BlockReader implements BatchReader {
   }
 
   private boolean openNextBlock() {
-    if (!message.hasRemaining()) {
+    if (blockOffset == message.length) {
       byte[] next = inbox.take();
       if (next == null) {
         return false;
       }
-      message = Blocks.wrap(next);
+      message = next;
+      blockOffset = 0;
     }
-    cursor.openBlock(message);
+    blockOffset = cursor.openBlock(message, blockOffset);
     return true;
   }
 }

@@ -3,11 +3,13 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.KeyStripes;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the target task of each row of one sender. */
 final class Router {
@@ -17,6 +19,7 @@ final class Router {
   private final KeyHasher hasher;
   private final int[] bucketTasks;
   private final long[] hotHashes;
+  private final @Nullable KeyStripes stripes;
 
   /** A one-word Bloom filter per group of hashes, which spares most rows the binary search. */
   private final long[] hotFilter = new long[64];
@@ -30,6 +33,10 @@ final class Router {
     keyIndexes = spec.keyIndexes();
     hasher = createHasher(spec.fields(), keyIndexes);
     bucketTasks = getBucketTasks(routing, layout);
+    stripes =
+        routing.stripeDomains().isEmpty()
+            ? null
+            : new KeyStripes(routing.stripeDomains(), keyIndexes, bucketTasks, localTask);
     hotHashes = routing.hotKeyHashes().stream().mapToLong(Long::longValue).sorted().toArray();
     for (long hash : hotHashes) {
       hotFilter[getFilterIndex(hash)] |= 1L << hash;
@@ -62,11 +69,10 @@ final class Router {
       }
       return;
     }
-    long[] hashes = hasher.hash(batch);
-    lookUpTasks(hashes, bucketTasks, targets, rowCount);
-    hotRowCount = 0;
-    if (hotHashes.length > 0) {
-      keepHotRows(hashes, targets, rowCount);
+    if (stripes == null) {
+      routeByHash(batch, targets);
+    } else {
+      routeByStripes(stripes, batch, targets);
     }
     for (int i = 0; routing.nullKeysLocal() && i < keyIndexes.length; i++) {
       boolean[] nulls = batch.getColumn(keyIndexes[i]).nulls();
@@ -83,6 +89,27 @@ final class Router {
 
   int[] getReplicatedRows() {
     return hotRows;
+  }
+
+  private void routeByHash(Batch batch, int[] targets) {
+    long[] hashes = hasher.hash(batch);
+    lookUpTasks(hashes, bucketTasks, targets, batch.rowCount());
+    hotRowCount = 0;
+    if (hotHashes.length > 0) {
+      keepHotRows(hashes, targets, batch.rowCount());
+    }
+  }
+
+  /** Equal keys outside the stripes must meet too, so those are hashed. */
+  private void routeByStripes(KeyStripes keyStripes, Batch batch, int[] targets) {
+    long[] localKeys = keyStripes.locateRows(batch, targets);
+    long[] hashes = null;
+    for (int row = 0; row < batch.rowCount(); row++) {
+      if (localKeys[row] == KeyStripes.NO_LOCAL_KEY) {
+        hashes = hashes == null ? hasher.hash(batch) : hashes;
+        targets[row] = bucketTasks[KeyHasher.getBucket(hashes[row], bucketTasks.length)];
+      }
+    }
   }
 
   private static void lookUpTasks(long[] hashes, int[] tasks, int[] targets, int rowCount) {

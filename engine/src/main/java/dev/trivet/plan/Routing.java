@@ -1,6 +1,8 @@
 package dev.trivet.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.KeyStripes;
 import java.util.List;
 
 /** Where an exchange sends each row. */
@@ -43,6 +45,8 @@ public sealed interface Routing {
    *     nothing
    * @param hotKeyHashes hashes whose rows stay on their task, or go to every task if {@code
    *     replicateHotKeys}
+   * @param stripeDomains if not empty, keys within these domains go to the task that {@link
+   *     KeyStripes} chooses
    */
   record Hash(
       List<Column> keys,
@@ -50,8 +54,24 @@ public sealed interface Routing {
       int taskCount,
       boolean nullKeysLocal,
       List<Long> hotKeyHashes,
-      boolean replicateHotKeys)
-      implements Routing {}
+      boolean replicateHotKeys,
+      List<Domain> stripeDomains)
+      implements Routing {
+    public Hash(
+        List<Column> keys,
+        Owners owners,
+        int taskCount,
+        boolean nullKeysLocal,
+        List<Long> hotKeyHashes,
+        boolean replicateHotKeys) {
+      this(keys, owners, taskCount, nullKeysLocal, hotKeyHashes, replicateHotKeys, List.of());
+    }
+
+    public Hash withStripes(List<Domain> domains) {
+      return new Hash(
+          keys, owners, taskCount, nullKeysLocal, hotKeyHashes, replicateHotKeys, domains);
+    }
+  }
 
   /**
    * Only each row's keys go to the task that {@code hash} chooses, and the matching build columns

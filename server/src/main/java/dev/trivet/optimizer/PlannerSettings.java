@@ -129,6 +129,8 @@ public record PlannerSettings(
     PARTITION_REUSE,
     /** Sending only the keys of the probe rows to the owners of a partitioned build side. */
     REMOTE_LOOKUPS,
+    /** Repartitioning a remote lookup's build side so that each worker's integer keys are dense. */
+    STRIPED_KEYS,
     /** Computing an expression on the small join input that it reads, in place of its operands. */
     EARLY_PROJECTIONS,
     /** Building a hash table on the output of another join. */

@@ -55,7 +55,9 @@ class RemoteLookupTest {
           FROM generate_series(0, 19999) i DISTRIBUTED BY (id);
           CREATE TABLE prices AS
           SELECT i % 100 AS store, i / 100 AS week, i % 51 AS price
-          FROM generate_series(0, 18999) i DISTRIBUTED BY (week, store)
+          FROM generate_series(0, 18999) i DISTRIBUTED BY (week, store);
+          CREATE TABLE random_items AS SELECT * FROM items DISTRIBUTED RANDOMLY;
+          CREATE TABLE random_prices AS SELECT * FROM prices DISTRIBUTED RANDOMLY
           """);
     }
   }
@@ -113,9 +115,32 @@ class RemoteLookupTest {
         """
       })
   void returnsTheRowsOfARepartitionedJoin(String sql) throws SQLException {
+    assertRowsOfARepartitionedJoin(sql, "Remote lookup by");
+    assertRowsOfARepartitionedJoin(useRandomTables(sql), " in stripes");
+  }
+
+  /** Keys that are NULL or outside the stripes must still meet in the build side's operators. */
+  @Test
+  void stripesAllExchangesOfABuildSide() throws SQLException {
+    assertRowsOfARepartitionedJoin(
+        """
+        SELECT count(*), sum(store) FROM facts f WHERE store < 9 OR EXISTS (
+          SELECT FROM (SELECT id FROM random_items WHERE EXISTS (
+            SELECT FROM facts g WHERE g.item_id = id AND g.store < cost - 70)) cheap
+          WHERE id = f.item_id)
+        """,
+        " in stripes");
+  }
+
+  private static String useRandomTables(String sql) {
+    return sql.replaceAll(" (items|prices)\\b", " random_$1");
+  }
+
+  private static void assertRowsOfARepartitionedJoin(String sql, String planText)
+      throws SQLException {
     List<String> expected = selectSortedRows(REPARTITION, sql);
     assertThat(selectSortedRows(REMOTE, "EXPLAIN " + sql))
-        .anyMatch(line -> line.contains("Remote lookup by"));
+        .anyMatch(line -> line.contains(planText));
     for (String settings :
         List.of(
             REMOTE,
@@ -141,9 +166,11 @@ class RemoteLookupTest {
   }
 
   /** The other ranges have requests in flight when the first one is reported. */
-  @Test
-  void survivesTheLossOfAnOwner() throws SQLException {
-    List<String> expected = selectSortedRows(REPARTITION, TWO_LOOKUPS);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivesTheLossOfAnOwner(boolean isStriped) throws SQLException {
+    String sql = isStriped ? useRandomTables(TWO_LOOKUPS) : TWO_LOOKUPS;
+    List<String> expected = selectSortedRows(REPARTITION, sql);
     String victimId = cluster.getWorkerIds().getLast();
     CompletableFuture<Void> firstReport = new CompletableFuture<>();
     CompletableFuture<Void> killed = firstReport.thenRunAsync(() -> cluster.killNode(victimId));
@@ -158,7 +185,7 @@ class RemoteLookupTest {
                 }
               });
     }
-    assertThat(selectSortedRows(REMOTE_IN_RANGES + "SET trivet.batch_row_count = 2", TWO_LOOKUPS))
+    assertThat(selectSortedRows(REMOTE_IN_RANGES + "SET trivet.batch_row_count = 2", sql))
         .isEqualTo(expected);
     int attemptCount = CheckpointRecoveryTest.getLastRun(cluster).attemptCount();
     assertThat(firstReport).isDone();

@@ -93,14 +93,18 @@ public final class ByteOutput {
         writeBits(values[i] - base, width);
       }
     } else if (width > 0) {
-      for (int start = 0; start < count; start += FIELD_BUFFER_LENGTH) {
-        int length = Math.min(FIELD_BUFFER_LENGTH, count - start);
-        long[] fields = getFieldBuffer(length);
+
+      int pairedCount = 2 * width > MAX_SINGLE_STORE_WIDTH ? 0 : count & -2;
+      long[] fields = getFieldBuffer(Math.min(count, FIELD_BUFFER_LENGTH));
+      for (int start = 0; start < pairedCount; start += 2 * FIELD_BUFFER_LENGTH) {
+        int length = Math.min(FIELD_BUFFER_LENGTH, (pairedCount - start) / 2);
         for (int i = 0; i < length; i++) {
-          fields[i] = ((values[start + i] - base) << TAG_BITS) | width;
+          fields[i] =
+              (values[start + 2 * i] - base) | ((values[start + 2 * i + 1] - base) << width);
         }
-        writeTaggedFields(fields, length);
+        writeNarrowFields(fields, 0, length, 0, 2 * width);
       }
+      writeNarrowFields(values, pairedCount, count, base, width);
     }
     flushBits();
   }
@@ -149,6 +153,25 @@ public final class ByteOutput {
   /** Ends a sequence of bit fields at the next byte boundary. */
   void flushBits() {
     writeNarrowBits(0, -pendingBitCount & 7);
+  }
+
+  private void writeNarrowFields(long[] values, int start, int end, long base, int width) {
+    reserveBytes(Math.toIntExact((long) (end - start) * width / Byte.SIZE + 2 * Long.BYTES));
+    byte[] target = data;
+    int position = size;
+    long bits = pendingBits;
+    int bitCount = pendingBitCount;
+    for (int i = start; i < end; i++) {
+      bits |= (values[i] - base) << bitCount;
+      bitCount += width;
+      BitPacking.LONG_VIEW.set(target, position, bits);
+      position += bitCount >>> 3;
+      bits >>>= bitCount & ~7;
+      bitCount &= 7;
+    }
+    size = position;
+    pendingBits = bits;
+    pendingBitCount = bitCount;
   }
 
   /** Stores a word every time, since a branch on a full word is unpredictable. */

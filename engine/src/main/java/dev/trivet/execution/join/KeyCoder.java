@@ -5,6 +5,7 @@ import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryEncoder;
+import dev.trivet.columnar.KeyCodes;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
@@ -62,7 +63,7 @@ final class KeyCoder {
     for (int key = 0; key < keyIndexes.length; key++) {
       boolean[] nulls = batch.getColumn(keyIndexes[key]).nulls();
       if (nulls != null && !spec.join.keys().get(key).nullSafe()) {
-        invalidate(codes, nulls, rowCount);
+        KeyCodes.invalidateCodes(codes, nulls, rowCount);
       }
     }
     return codes;
@@ -93,7 +94,7 @@ final class KeyCoder {
       if (isFirst) {
         setKey(codes, values, minimum, range, rowCount);
       } else {
-        addKey(codes, values, minimum, range, multiplier, rowCount);
+        KeyCodes.addDigits(codes, values, minimum, range, multiplier, rowCount);
       }
       isFirst = false;
       multiplier *= range + 1;
@@ -105,21 +106,6 @@ final class KeyCoder {
       long offset = values[row] - minimum;
       // The sign bit is set unless 0 <= offset <= range.
       codes[row] = offset | ((range - offset) & Long.MIN_VALUE);
-    }
-  }
-
-  private static void addKey(
-      long[] codes, long[] values, long minimum, long range, long multiplier, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      long offset = values[row] - minimum;
-      long sign = (codes[row] | offset | (range - offset)) & Long.MIN_VALUE;
-      codes[row] = (codes[row] + offset * multiplier) | sign;
-    }
-  }
-
-  private static void invalidate(long[] codes, boolean[] nulls, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      codes[row] |= (long) (nulls[row] ? 1 : 0) << (Long.SIZE - 1);
     }
   }
 }

@@ -194,14 +194,16 @@ public final class FragmentAnalysis {
   }
 
   private void addJoin(Join join, Level level) {
-    List<Field> buildFields = getFields(join.right());
+
     Join probed = join;
     if (join.isRemote()) {
       LookupSpec lookup = new LookupSpec(join, domains);
       lookupsByExchangeId.put(((Exchange) join.left()).id(), lookup);
       probed = lookup.getOwnerJoin();
     }
-    if (joins.put(join.id(), new JoinSpec(probed, getFields(probed.left()), buildFields)) != null) {
+    if (joins.put(
+            join.id(), new JoinSpec(probed, getFields(probed.left()), getFields(probed.right())))
+        != null) {
       throw new IllegalArgumentException("two joins have the identifier " + join.id());
     }
     for (RuntimeFilter filter : join.runtimeFilters()) {

@@ -43,7 +43,7 @@ public final class FragmentExecutor {
   final JoinPipelines joins;
 
   private final UnaryPipelines operators = new UnaryPipelines(this);
-  private final TaskLayout layout;
+  final TaskLayout layout;
   private final int laneCount;
   private final int[] localTasks;
   private final ThreadScope threads;

@@ -118,7 +118,8 @@ final class JoinPipelines {
 
   /**
    * Returns the previous attempt's table or null, and offers {@code build} to the next. A runtime
-   * filter needs the rows, and the owners of a small exchange may change with the number of tasks.
+   * filter needs the rows, and the owners of a small or striped exchange may change with the number
+   * of tasks.
    */
   private @Nullable BuildSide tryReuseTable(
       Join join, Scope scope, CompletableFuture<BuildSide> build) {
@@ -128,7 +129,8 @@ final class JoinPipelines {
             .anyMatch(
                 exchange ->
                     exchange.routing() instanceof Routing.Hash hash
-                        && hash.owners() == Routing.Owners.FIRST_TASKS)) {
+                        && (hash.owners() == Routing.Owners.FIRST_TASKS
+                            || !hash.stripeDomains().isEmpty()))) {
       return null;
     }
     Checkpoints checkpoints = executor.inputs.getCheckpoints();
@@ -215,6 +217,8 @@ final class JoinPipelines {
               side.retain(userCount - 1);
               result.complete(side);
             });
-    return new RuntimeFilterSinks(executor, join, scope).wrap(builders);
+    return new RuntimeFilterSinks(executor, join, scope)
+        .wrap(
+            join.isRemote() ? RemoteJoinPipeline.wrapBuilders(executor, join, builders) : builders);
   }
 }

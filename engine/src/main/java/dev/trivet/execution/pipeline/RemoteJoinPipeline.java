@@ -5,7 +5,6 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.Vector;
 import dev.trivet.exchange.ExchangeSpec;
 import dev.trivet.exchange.RequestExchange;
 import dev.trivet.execution.join.BuildSide;
@@ -69,8 +68,8 @@ final class RemoteJoinPipeline implements Pipeline {
       int id, LookupSpec spec, Domains domains, int sharerCount, WorkMeter meter) {
     Routing.Hash hash = spec.getRouting().hash();
     Join ownerJoin = spec.getOwnerJoin();
-    List<Field> probeFields = domains.deriveFields(ownerJoin.left());
-    int[] keyIndexes = Column.findIndexes(hash.keys(), ownerJoin.left().outputs());
+    List<Field> probeFields = domains.deriveFields(spec.getTaggedProbe());
+    int[] keyIndexes = spec.getRoutingIndexes();
     List<Column> tag = List.of(ownerJoin.outputs().getLast());
     return List.of(
         new ExchangeSpec(id, probeFields, spec.getRouting(), keyIndexes, 0, meter),
@@ -84,6 +83,14 @@ final class RemoteJoinPipeline implements Pipeline {
             Column.findIndexes(tag, ownerJoin.outputs()),
             sharerCount,
             meter));
+  }
+
+  /** Returns sinks of the build side's rows, which fill the owner's table with {@code builders}. */
+  static List<BatchSink> wrapBuilders(
+      FragmentExecutor executor, Join join, List<BatchSink> builders) {
+    LookupSpec spec = executor.analysis.getLookupSpec((Exchange) join.left());
+    return LaneSinks.wrapEach(
+        builders, builder -> mapBatches(spec.createBuildMapper(executor.layout), builder));
   }
 
   @Override
@@ -119,7 +126,7 @@ final class RemoteJoinPipeline implements Pipeline {
     boolean needsEarlyRows = threshold != null && threshold.bounds.affects(exchange);
     var lane =
         new LookupSender.Lane(
-            scope.task, executor.getTaskCount(), budgetFraction, maxPoolBytes, needsEarlyRows);
+            scope.task, executor.layout, budgetFraction, maxPoolBytes, needsEarlyRows);
     UnaryOperator<BatchSink> senderFactory =
         sink -> LookupSender.create(spec, lane, requests, executor.context, sink);
     profileExchange(sinks -> input.run(LaneSinks.wrapEach(sinks, senderFactory)))
@@ -148,7 +155,11 @@ final class RemoteJoinPipeline implements Pipeline {
     UnaryOperator<BatchSink> splitterFactory =
         sink -> new BatchSplitter(executor.context.getBatchRowCount(), sink);
     Pipeline joinedRows =
-        sinks -> probeRows.run(openProbers(side, LaneSinks.wrapEach(sinks, splitterFactory)));
+        sinks ->
+            probeRows.run(
+                LaneSinks.wrapEach(
+                    openProbers(side, LaneSinks.wrapEach(sinks, splitterFactory)),
+                    prober -> mapBatches(spec.createProbeMapper(executor.layout), prober)));
     int returnId = exchangeId + JOINED_ROWS_ID_OFFSET;
     if (spec.getRouting().keepsPartitioning()) {
       joinedRows = executor.exchangeRows(join, returnId, scope, joinedRows);
@@ -173,13 +184,7 @@ final class RemoteJoinPipeline implements Pipeline {
   private BatchSink appendOriginTask(BatchSink sink) {
     long[] tasks = new long[executor.context.getBatchRowCount()];
     Arrays.fill(tasks, scope.task);
-    return mapBatches(
-        batch -> {
-          Vector[] columns = Arrays.copyOf(batch.columns(), batch.columns().length + 1);
-          columns[columns.length - 1] = new LongVector(tasks, null);
-          return new Batch(batch.rowCount(), columns);
-        },
-        sink);
+    return mapBatches(batch -> batch.appendColumn(new LongVector(tasks, null)), sink);
   }
 
   private static BatchSink mapBatches(UnaryOperator<Batch> mapper, BatchSink sink) {

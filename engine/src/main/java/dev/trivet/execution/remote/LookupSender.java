@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
+import dev.trivet.columnar.KeyStripes;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowPacker;
 import dev.trivet.columnar.encoding.ByteOutput;
@@ -13,8 +14,10 @@ import dev.trivet.exchange.BlockPartitions;
 import dev.trivet.exchange.RequestExchange;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.plan.TaskLayout;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up one lane's probe rows. They wait by owner, and one request has the keys of all rows that
@@ -41,13 +44,19 @@ public final class LookupSender implements BatchSink {
    * @param needsEarlyRows whether the first joined rows let the pipeline skip later ones
    */
   public record Lane(
-      int task, int taskCount, double budgetFraction, long maxPoolBytes, boolean needsEarlyRows) {}
+      int task,
+      TaskLayout layout,
+      double budgetFraction,
+      long maxPoolBytes,
+      boolean needsEarlyRows) {}
 
   /** {@code replyIndexes} has the index of each row's key in the reply. */
   private record OpenRequest(BlockPartitions.Run rows, char[] replyIndexes) {}
 
   private final LookupSpec spec;
   private final Lane lane;
+  private final int taskCount;
+  private final @Nullable KeyStripes stripes;
   private final RequestExchange.Client client;
   private final OperatorContext context;
   private final BatchSink downstream;
@@ -75,15 +84,19 @@ public final class LookupSender implements BatchSink {
     this.lane = lane;
     this.context = context;
     this.downstream = downstream;
+    taskCount = lane.layout.getTaskCount();
+    stripes =
+        spec.isStriped()
+            ? spec.createStripes(spec.getRoutingIndexes(), lane.layout, lane.task)
+            : null;
     client = exchange.openClient(lane.task, lane.budgetFraction);
     memory = context.createReservation();
     pendingPacker = new RowPacker(spec.pendingLayout);
     keyPacker = new RowPacker(spec.keyLayout);
-    pendingRows =
-        new BlockPartitions(spec.pendingLayout, lane.taskCount, context.getBatchRowCount());
+    pendingRows = new BlockPartitions(spec.pendingLayout, taskCount, context.getBatchRowCount());
     replyCodec = new ReplyCodec(spec);
     remainingEarlyRequestCount =
-        lane.needsEarlyRows ? Math.ceilDiv(lane.taskCount, OWNERS_PER_EARLY_REQUEST) : 0;
+        lane.needsEarlyRows ? Math.ceilDiv(taskCount, OWNERS_PER_EARLY_REQUEST) : 0;
   }
 
   /**
@@ -105,10 +118,9 @@ public final class LookupSender implements BatchSink {
     if (owners.length < batch.rowCount()) {
       owners = new int[Math.max(batch.rowCount(), 2 * owners.length)];
     }
-    client.findOwners(batch, owners);
-    pendingRows.appendRows(packRows(batch), owners);
+    pendingRows.appendRows(packRows(locateRows(batch)), owners);
     int maxKeyCount = LookupSpec.getMaxRequestKeyCount(context.getBatchRowCount());
-    for (int owner = 0; owner < lane.taskCount; owner++) {
+    for (int owner = 0; owner < taskCount; owner++) {
       if (pendingRows.getRowCount(owner) >= maxKeyCount) {
         sendRequest(owner);
       }
@@ -117,7 +129,7 @@ public final class LookupSender implements BatchSink {
       remainingEarlyRequestCount--;
       var _ = trySendLargestRequest();
     }
-    while (client.hasReply() || openRequests.size() > lane.taskCount) {
+    while (client.hasReply() || openRequests.size() > taskCount) {
       emitReply();
     }
     reserveMemory();
@@ -126,8 +138,8 @@ public final class LookupSender implements BatchSink {
   /** Starts after this task, so that the tasks load all links evenly. */
   @Override
   public void finish() {
-    for (int step = 1; step <= lane.taskCount && downstream.needsInput(); step++) {
-      sendRequest((lane.task + step) % lane.taskCount);
+    for (int step = 1; step <= taskCount && downstream.needsInput(); step++) {
+      sendRequest((lane.task + step) % taskCount);
       reserveMemory();
     }
     while (!openRequests.isEmpty()) {
@@ -141,6 +153,15 @@ public final class LookupSender implements BatchSink {
   @Override
   public boolean needsInput() {
     return downstream.needsInput();
+  }
+
+  /** Fills {@link #owners}, and returns the rows with the keys that their requests will have. */
+  private Batch locateRows(Batch batch) {
+    if (stripes != null) {
+      return batch.appendColumn(new LongVector(stripes.locateRows(batch, owners), null));
+    }
+    client.findOwners(batch, owners);
+    return batch;
   }
 
   private Batch packRows(Batch batch) {

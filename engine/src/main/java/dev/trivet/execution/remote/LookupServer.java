@@ -20,6 +20,7 @@ public final class LookupServer {
   private final KeySetCodec codec = new KeySetCodec();
   private final ReplyCodec replyCodec;
   private final RowUnpacker keyUnpacker;
+  private final int[] keyIndexes;
   private final long[] packedKeys;
   private long[][] replyWords;
 
@@ -29,6 +30,7 @@ public final class LookupServer {
     finder = SplitLookup.openFinder(side);
     replyCodec = new ReplyCodec(spec);
     keyUnpacker = new RowUnpacker(spec.keyLayout);
+    keyIndexes = spec.getOwnerKeyIndexes();
     packedKeys = new long[context.getBatchRowCount()];
     replyWords = new long[spec.buildRowCodec.layout().getWordCount()][0];
   }
@@ -61,9 +63,9 @@ public final class LookupServer {
   private Batch unpackKeys(int start, int rowCount) {
     System.arraycopy(codec.getDecodedKeys(), start, packedKeys, 0, rowCount);
     Batch packed = new Batch(rowCount, new LongVector(packedKeys, null));
-    Vector[] columns = new Vector[spec.probeColumnCount];
-    for (int key = 0; key < spec.keyIndexes.length; key++) {
-      columns[spec.keyIndexes[key]] = keyUnpacker.unpackField(packed, key);
+    Vector[] columns = new Vector[spec.getOwnerJoin().left().outputs().size()];
+    for (int key = 0; key < keyIndexes.length; key++) {
+      columns[keyIndexes[key]] = keyUnpacker.unpackField(packed, key);
     }
     return new Batch(rowCount, columns);
   }

@@ -1,8 +1,10 @@
 package dev.trivet.execution.remote;
 
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
+import dev.trivet.columnar.KeyStripes;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.encoding.BitRowCodec;
 import dev.trivet.columnar.encoding.KeySetCodec;
@@ -19,14 +21,21 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.JoinKey;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.Routing;
+import dev.trivet.plan.TaskLayout;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** What all tasks derive from the plan node of a remote join. */
+/**
+ * What all tasks derive from the plan node of a remote join. If its build side is striped, both
+ * inputs get their local key as a last column, which replaces the join keys.
+ */
 public final class LookupSpec {
   /** A key is read with one word access, and is never negative. */
   public static final int MAX_KEY_BIT_COUNT = 56;
@@ -37,6 +46,12 @@ public final class LookupSpec {
   private static final Column ORIGIN_TASK =
       new Column(Integer.MAX_VALUE, "origin_task", DataType.BIGINT);
 
+  private static final JoinKey LOCAL_KEY =
+      new JoinKey(
+          new Column(Integer.MAX_VALUE - 1, "probe_local_key", DataType.BIGINT),
+          new Column(Integer.MAX_VALUE - 2, "build_local_key", DataType.BIGINT),
+          false);
+
   /** The join as the senders complete it. */
   final JoinSpec joinSpec;
 
@@ -44,7 +59,7 @@ public final class LookupSpec {
   final int probeColumnCount;
   final BitRowCodec buildRowCodec;
 
-  /** The indexes of the keys among the probe columns, and of the others. */
+  /** The indexes of the keys among the probe columns, and of the others that are read. */
   final int[] keyIndexes;
 
   final int[] otherIndexes;
@@ -54,32 +69,41 @@ public final class LookupSpec {
   final RowLayout pendingLayout;
 
   private final Routing.Lookup routing;
+  private final Join planned;
+  private final PlanNode taggedProbe;
   private final Join ownerJoin;
 
   public LookupSpec(Join planned, Domains domains) {
-    Join join = replaceBuildKeys(planned);
-    if (join.type().tracksRightMatches()) {
+    if (planned.type().tracksRightMatches()) {
       throw new IllegalArgumentException(
-          "join %d of type %s cannot be a remote lookup".formatted(join.id(), join.type()));
+          "join %d of type %s cannot be a remote lookup".formatted(planned.id(), planned.type()));
     }
-    routing = (Routing.Lookup) ((Exchange) join.left()).routing();
+    this.planned = planned;
+    routing = (Routing.Lookup) ((Exchange) planned.left()).routing();
+    Join join = deriveJoin(planned.left(), List.of(), domains);
     List<Column> columns = join.left().outputs();
     List<Field> fields = domains.deriveFields(join.left());
     joinSpec = new JoinSpec(join, fields, domains.deriveFields(join.right()));
     keepsUnmatchedRows = join.type().keepsUnmatchedLeft();
     probeColumnCount = columns.size();
     buildRowCodec = SplitLookup.createCodec(joinSpec);
-    List<Column> keys = join.keys().stream().map(JoinKey::left).distinct().toList();
+    List<Column> keys = listProbeKeys(join);
     keyIndexes = Column.findIndexes(keys, columns);
+    Set<Column> others = new HashSet<>(Expressions.findColumns(join.residual()));
+    others.addAll(join.outputs());
+    keys.forEach(others::remove);
     otherIndexes =
         IntStream.range(0, columns.size())
-            .filter(index -> !keys.contains(columns.get(index)))
+            .filter(index -> others.contains(columns.get(index)))
             .toArray();
     keyLayout = new RowLayout(selectFields(fields, keyIndexes));
     pendingLayout =
         new RowLayout(
             selectFields(fields, otherIndexes), Math.min(keyLayout.getBitCount(), Long.SIZE));
-    ownerJoin = createOwnerJoin(join, fields);
+    taggedProbe =
+        appendColumn(
+            planned.left(), ORIGIN_TASK, Domain.ofRange(false, 0, Character.MAX_VALUE), domains);
+    ownerJoin = deriveJoin(taggedProbe, List.of(ORIGIN_TASK), domains);
   }
 
   /** Returns whether the two columns of a key have the same bits in each row of a join. */
@@ -118,54 +142,97 @@ public final class LookupSpec {
     return ownerJoin;
   }
 
-  /** Reads an inner join's build keys from its probe rows, so that no reply repeats them. */
-  private static Join replaceBuildKeys(Join join) {
+  /** Returns a leaf with the probe columns and the task that a row came from. */
+  public PlanNode getTaggedProbe() {
+    return taggedProbe;
+  }
+
+  public boolean isStriped() {
+    return !routing.hash().stripeDomains().isEmpty();
+  }
+
+  /** Returns one lane's mapper from the build side's rows to those of {@link #getOwnerJoin}. */
+  public UnaryOperator<Batch> createBuildMapper(TaskLayout layout) {
+    List<Column> keys =
+        routing.hash().keys().stream()
+            .map(
+                probeKey ->
+                    planned.keys().stream()
+                        .filter(key -> key.left().equals(probeKey))
+                        .findFirst()
+                        .orElseThrow()
+                        .right())
+            .toList();
+    return createMapper(Column.findIndexes(keys, planned.right().outputs()), layout);
+  }
+
+  /** Like {@link #createBuildMapper}, for the rows of {@link #getTaggedProbe}. */
+  public UnaryOperator<Batch> createProbeMapper(TaskLayout layout) {
+    return createMapper(getRoutingIndexes(), layout);
+  }
+
+  /** Returns the indexes of a request's keys among the probe columns of {@link #getOwnerJoin}. */
+  int[] getOwnerKeyIndexes() {
+    return Column.findIndexes(listProbeKeys(ownerJoin), ownerJoin.left().outputs());
+  }
+
+  /** Returns the indexes of the partitioning keys among the probe columns. */
+  public int[] getRoutingIndexes() {
+    return Column.findIndexes(routing.hash().keys(), planned.left().outputs());
+  }
+
+  KeyStripes createStripes(int[] indexes, TaskLayout layout, int defaultTask) {
+    return new KeyStripes(routing.hash().stripeDomains(), indexes, layout.hashTasks(), defaultTask);
+  }
+
+  private UnaryOperator<Batch> createMapper(int[] indexes, TaskLayout layout) {
+    return isStriped()
+        ? new LocalKeyAppender(createStripes(indexes, layout, 0))::appendNullableKeys
+        : UnaryOperator.identity();
+  }
+
+  /** The result reads an inner join's build keys from {@code probe}, so that no reply has them. */
+  private Join deriveJoin(PlanNode probe, List<Column> extraOutputs, Domains domains) {
     Map<Column, Column> probeKeys = new HashMap<>();
-    for (JoinKey key : join.keys()) {
-      if (canReplaceBuildKey(join.type(), key.left(), key.right())) {
+    for (JoinKey key : planned.keys()) {
+      if (canReplaceBuildKey(planned.type(), key.left(), key.right())) {
         probeKeys.put(key.right(), key.left());
       }
     }
+    Domain keyDomain = KeyStripes.getLocalKeyDomain(routing.hash().stripeDomains());
     return new Join(
-        join.id(),
-        join.type(),
-        join.left(),
-        join.right(),
-        join.keys(),
-        Expressions.substitute(join.residual(), probeKeys),
-        join.outputs().stream().map(column -> probeKeys.getOrDefault(column, column)).toList(),
-        join.mark(),
-        join.runtimeFilters(),
-        join.maxResidentBytes());
+        planned.id(),
+        planned.type(),
+        isStriped() ? appendColumn(probe, LOCAL_KEY.left(), keyDomain, domains) : probe,
+        isStriped()
+            ? appendColumn(
+                planned.right(), LOCAL_KEY.right(), keyDomain.withNullable(true), domains)
+            : planned.right(),
+        isStriped() ? List.of(LOCAL_KEY) : planned.keys(),
+        Expressions.substitute(planned.residual(), probeKeys),
+        Stream.concat(planned.outputs().stream(), extraOutputs.stream())
+            .map(column -> probeKeys.getOrDefault(column, column))
+            .toList(),
+        planned.mark(),
+        planned.runtimeFilters(),
+        planned.maxResidentBytes());
   }
 
-  private static Join createOwnerJoin(Join join, List<Field> probeFields) {
-    // The leaf is never run. It only declares the columns and their domains.
-    PlanNode probe =
-        new ReadOutput(
-            0,
-            appendElement(join.left().outputs(), ORIGIN_TASK),
-            appendElement(
-                probeFields.stream().map(Field::domain).toList(),
-                Domain.ofRange(false, 0, Character.MAX_VALUE)));
-    return new Join(
-        join.id(),
-        join.type(),
-        probe,
-        join.right(),
-        join.keys(),
-        join.residual(),
-        appendElement(join.outputs(), ORIGIN_TASK),
-        join.mark(),
-        join.runtimeFilters(),
-        join.maxResidentBytes());
-  }
-
-  private static <T> List<T> appendElement(List<T> list, T element) {
-    return Stream.concat(list.stream(), Stream.of(element)).toList();
+  /** Returns a leaf that is never run. It only declares the columns and their domains. */
+  private static PlanNode appendColumn(
+      PlanNode node, Column column, Domain domain, Domains domains) {
+    return new ReadOutput(
+        0,
+        Stream.concat(node.outputs().stream(), Stream.of(column)).toList(),
+        Stream.concat(domains.deriveFields(node).stream().map(Field::domain), Stream.of(domain))
+            .toList());
   }
 
   private static List<Field> selectFields(List<Field> fields, int[] indexes) {
     return Arrays.stream(indexes).mapToObj(fields::get).toList();
+  }
+
+  private static List<Column> listProbeKeys(Join join) {
+    return join.keys().stream().map(JoinKey::left).distinct().toList();
   }
 }

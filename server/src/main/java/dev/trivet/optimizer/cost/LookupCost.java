@@ -1,9 +1,12 @@
 package dev.trivet.optimizer.cost;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.KeyStripes;
 import dev.trivet.execution.remote.LookupSpec;
 import dev.trivet.io.Sizing;
 import dev.trivet.optimizer.estimate.RowSize;
+import java.util.List;
 
 /**
  * The cost of a remote lookup's requests and replies, without the probes of its hash tables.
@@ -36,7 +39,8 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
     return (long) (MAX_POOL_FRACTION * model.getMemoryLimitBytes());
   }
 
-  public static LookupCost estimateCost(CostModel model, Rows rows, Tasks senders, Tasks owners) {
+  public static LookupCost estimateCost(
+      CostModel model, Rows rows, Tasks senders, Tasks owners, List<Domain> stripeDomains) {
     double rowCount = rows.keys.rowCount();
     double workerRowCount = rowCount * senders.memoryFactor();
     double rowBytes = Math.max(1, getPendingRowBytes(rows));
@@ -52,9 +56,12 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
     double roundCount =
         Math.max(1, Math.ceil(workerRowCount / Math.min(fullRoundRowCount, pendingRowCount)));
     double requestKeyCount = Math.max(1, workerRowCount / roundCount / workerRequestCount);
+    double keyRange =
+        stripeDomains.isEmpty()
+            ? Math.pow(2, rows.keys.packedBits())
+            : KeyStripes.countCodes(stripeDomains) / owners.taskCount();
     double keyBits =
-        KEY_OVERHEAD_BITS
-            + Math.max(0, rows.keys.packedBits() - Math.log(requestKeyCount) / Math.log(2));
+        KEY_OVERHEAD_BITS + Math.max(0, Math.log(keyRange / requestKeyCount) / Math.log(2));
     RowSize requests = new RowSize(rowCount, rows.keys.columnCount(), keyBits, 0, 0);
     double replyBits = rows.payloads.packedBits() + 1;
     if (LookupSpec.usesSparseReply(replyBits, rows.matchFraction)) {

@@ -262,7 +262,9 @@ final class PipelinePrinter {
 
   private static String describeRouting(Routing routing) {
     if (routing instanceof Routing.Lookup lookup) {
-      return "Remote lookup" + describeKeys(lookup.hash().keys());
+      return "Remote lookup"
+          + describeKeys(lookup.hash().keys())
+          + (lookup.hash().stripeDomains().isEmpty() ? "" : " in stripes");
     }
     if (!(routing instanceof Routing.Hash hash)) {
       if (routing instanceof Routing.Broadcast broadcast && broadcast.isLocal()) {

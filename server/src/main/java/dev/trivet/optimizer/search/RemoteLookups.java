@@ -1,5 +1,6 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.columnar.Domain;
 import dev.trivet.execution.remote.LookupSpec;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.cost.CostModel;
@@ -157,9 +158,17 @@ final class RemoteLookups {
             /* nullKeysLocal= */ true,
             List.of(),
             false);
+    List<Domain> domains =
+        owners.owners() == Routing.Owners.HASH_TASKS
+            ? StripedBuilds.findDomains(context, problem, keys)
+            : List.of();
+    Candidate striped = domains.isEmpty() ? null : StripedBuilds.tryStripe(build, domains);
     for (Candidate probe : probes.getCandidates()) {
       if (!probe.distribution().isSingle()) {
-        addCandidate(probe, build, hash);
+        addCandidate(
+            probe,
+            striped == null ? build : striped,
+            striped == null ? hash : hash.withStripes(domains));
       }
     }
   }
@@ -172,7 +181,9 @@ final class RemoteLookups {
             .retainIfUseful(Distribution.getIds(problem.outputs()));
     Routing routing =
         new Routing.Lookup(hash, LookupCost.getMaxPoolBytes(model), !output.keys().isEmpty());
-    LookupCost cost = LookupCost.estimateCost(model, rows, probe.getTasks(), build.getTasks());
+    LookupCost cost =
+        LookupCost.estimateCost(
+            model, rows, probe.getTasks(), build.getTasks(), hash.stripeDomains());
     Candidate requests =
         new Candidate(
             new Step.Transfer(probe, routing),
