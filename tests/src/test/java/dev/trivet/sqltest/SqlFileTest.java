@@ -46,7 +46,12 @@ final class SqlFileTest {
               "balanced", "auto", "on", 0, 4, "partition_reuse, range_filters, deferred_joins"),
           new PlanShape("left_deep", "auto", "off", 1, 2, "join_indexes"),
           new PlanShape(
-              "left_deep", "repartition", "on", 0, 5, "checkpoints, range_filters, join_indexes, early_projections"),
+              "left_deep",
+              "repartition",
+              "on",
+              0,
+              5,
+              "checkpoints, range_filters, join_indexes, early_projections"),
           new PlanShape("right_deep", "auto", "on", 1, 1),
           new PlanShape("balanced", "auto", "on", 0, 6, "replication, table_copies"),
           new PlanShape("right_deep", "repartition", "off", 0, 8192).withDisabled("array_tables"),

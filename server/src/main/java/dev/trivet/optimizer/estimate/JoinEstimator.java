@@ -104,6 +104,7 @@ public final class JoinEstimator {
   public void defineColumn(Column column, Expression definition, int bitCount) {
     computedColumnMasks.put(column, graph.getMask(Expressions.findColumns(definition)));
     allColumns.packedBits().put(column, bitCount);
+    allColumns.columns().put(column, describe(definition));
   }
 
   /** Like {@link JoinGraph#getMask(Column)}, also for the columns of {@link #defineColumn}. */

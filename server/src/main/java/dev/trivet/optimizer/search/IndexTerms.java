@@ -1,7 +1,6 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.expression.ExpressionProperties;
-import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.rewrite.Inequality;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Expression;
@@ -95,8 +94,8 @@ final class IndexTerms {
   }
 
   private boolean readsOnly(Expression expression, long mask) {
-    JoinGraph graph = problem.estimator().getGraph();
+
     return Expressions.findColumns(expression).stream()
-        .allMatch(column -> (graph.getMask(column) & mask) != 0);
+        .allMatch(column -> (problem.estimator().getInputMask(column) & mask) != 0);
   }
 }

@@ -115,6 +115,7 @@ final class RemoteLookups {
    */
   private static boolean hasLookupCondition(JoinProblem problem) {
     return !problem.keys().isEmpty()
+        && problem.indexChoice().indexes().isEmpty()
         && !problem.type().tracksRightMatches()
         && (problem.type() == JoinType.INNER || problem.residual().isEmpty())
         && problem.keys().stream()
