@@ -214,6 +214,15 @@ public final class MemoryPool {
     }
 
     @Override
+    public boolean tryResizeOptional(long newBytes) {
+      synchronized (root) {
+        long rootBytes = root.spillableLimitBytes - root.awaitedBytes.get();
+        return root.grantedBytes + newBytes - bytes <= rootBytes / 2
+            && apply(newBytes, spillableLimitBytes / 2, rootBytes) == 0;
+      }
+    }
+
+    @Override
     public boolean tryResizeWorkingSet(long newBytes) {
       long maxBytes = limitBytes - getSmallQueryBytes();
       return resizeWithin(newBytes, maxBytes, maxBytes);

@@ -21,6 +21,14 @@ public interface MemoryReservation extends ExchangeMemory {
     return tryResize(bytes);
   }
 
+  /**
+   * Like {@link #tryResize}, for memory that only saves time. It takes none from the cache or from
+   * other queries, and fails once queries hold half of what they may.
+   */
+  default boolean tryResizeOptional(long bytes) {
+    return tryResize(bytes);
+  }
+
   /** Like {@link #resize}, but returns false at once if the pool is exhausted. */
   @Override
   default boolean tryResizeWorkingSet(long bytes) {

@@ -98,7 +98,7 @@ public final class AggregateFunctions {
         : Optional.of(new Decomposer(call, allocator).decompose());
   }
 
-  static boolean needsAllRows(String function) {
+  public static boolean needsAllRows(String function) {
     return isOrderedSet(function) || function.equals("string_agg");
   }
 

@@ -1,5 +1,7 @@
 package dev.trivet.execution.aggregation;
 
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
 import dev.trivet.execution.OperatorContext;
@@ -10,6 +12,21 @@ import java.util.List;
 public final class AggregationOperator {
   private AggregationOperator() {}
 
+  /** Creates the operator of a final aggregate. */
+  public static PartitionSink createFinal(
+      PlanNode.Aggregate node,
+      List<Field> inputFields,
+      OperatorContext context,
+      BatchSink downstream) {
+    return new FinalAggregation(node, inputFields, context, downstream, 0);
+  }
+
+  /** Returns whether keys of {@code keyFields} always index a small array. */
+  public static boolean hasFewGroups(List<Field> keyFields) {
+    return keyFields.stream().allMatch(RowLayout::isPacked)
+        && keyFields.stream().mapToInt(RowLayout::getFieldBits).sum() <= GroupIndex.MIN_DIRECT_BITS;
+  }
+
   /** A final aggregate without keys always emits one row, so only task 0 may run it. */
   public static BatchSink create(
       PlanNode.Aggregate node,
@@ -18,6 +35,6 @@ public final class AggregationOperator {
       BatchSink downstream) {
     return node.partial()
         ? new PartialAggregation(node, inputFields, context, downstream)
-        : new FinalAggregation(node, inputFields, context, downstream, 0);
+        : createFinal(node, inputFields, context, downstream);
   }
 }

@@ -1,5 +1,6 @@
 package dev.trivet.execution.aggregation;
 
+import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * aggregated, and all others are spilled by hash partition. Each partition is then aggregated in
  * the same way. Every level completes at least one batch of groups, so the recursion ends.
  */
-final class FinalAggregation implements BatchSink {
+final class FinalAggregation implements PartitionSink {
   /** The groups at which partitioning starts, in batches, so that small test batches reach it. */
   private static final int PARTITIONING_BATCH_COUNT = 64;
 
@@ -98,6 +99,20 @@ final class FinalAggregation implements BatchSink {
     if (!mayBuffer || (bytes > bufferMemory.getBytes() && !bufferMemory.tryResize(bytes))) {
       dropBuffers();
     }
+  }
+
+  @Override
+  public void endPartition() {
+    if (states != null && states.isReusable() && partitions == null ) { states.emit(downstream);
+      states.clear();
+      return;
+    }
+    emitGroups();
+    partitions = null;
+    spillWriter = null;
+    buffers = null;
+    mayBuffer = true;
+    areBuffersDropped = false;
   }
 
   @Override

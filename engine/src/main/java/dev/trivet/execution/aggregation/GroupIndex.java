@@ -16,7 +16,10 @@ final class GroupIndex {
   static final int MAX_TAG_BITS = Long.SIZE - SlotTable.GROUP_BITS;
   static final int MAX_GROUP_COUNT = 1 << (SlotTable.GROUP_BITS - 1);
   static final int PARTITION_COUNT = 64;
-  private static final int MIN_DIRECT_LENGTH = 1 << 16;
+  static final int MIN_DIRECT_BITS = 16;
+
+  /** Fewer misses do not repay the rounds of {@link SlotTable#findOrAddAll}. */
+  private static final int MIN_BULK_MISS_COUNT = 64;
 
   private final int tagBits;
   private final boolean areTagsUnique;
@@ -41,6 +44,10 @@ final class GroupIndex {
     return groupCount;
   }
 
+  boolean isPartitioned() {
+    return tables.length > 1;
+  }
+
   boolean isDirect() {
     return directSlots.length > 0;
   }
@@ -57,7 +64,7 @@ final class GroupIndex {
   void grow(int capacity) {
     if (tables.length == 1
         && areTagsUnique
-        && 1L << tagBits <= Math.max(MIN_DIRECT_LENGTH, 8L * capacity)) {
+        && 1L << tagBits <= Math.max(1 << MIN_DIRECT_BITS, 8L * capacity)) {
       directSlots = new int[1 << tagBits];
       tables[0].forEachEntry((tag, group) -> directSlots[(int) tag] = group + 1);
       tables = new SlotTable[0];
@@ -95,6 +102,10 @@ final class GroupIndex {
             ? readDirectSlots(tags, rowCount, groups)
             : getTable(tags[0]).readHomeSlots(tags, rowCount, groups);
     int missCount = signs < 0 ? selectMisses(groups, rowCount, newRows) : 0;
+    if (canAdd && tables.length == 1 && missCount >= MIN_BULK_MISS_COUNT) {
+      groupCount += tables[0].findOrAddAll(tags, newRows, missCount, groups, groupCount);
+      return groupCount - firstNewGroup;
+    }
     for (int i = 0; i < missCount; i++) {
       int row = newRows[i];
       // Until the tag turns out to be known, this row is the next new group's first.

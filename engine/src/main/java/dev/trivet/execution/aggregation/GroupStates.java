@@ -154,6 +154,12 @@ final class GroupStates implements AutoCloseable {
     }
   }
 
+  /** Returns whether {@link #clear} is possible, and leaves one unpartitioned table. */
+  boolean isReusable() {
+    return !table.isPartitioned()
+        && Arrays.stream(aggregators).allMatch(Accumulator.class::isInstance);
+  }
+
   /** Removes all groups and keeps the capacity. */
   void clear() {
     resetAggregators(getGroupCount());

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the distinct keys in order of arrival, and keeps them packed.
+ * Gives the distinct keys consecutive numbers, and keeps them packed.
  *
  * <p>A key that packs into few bits is its own tag in the {@link GroupIndex}. Any other key is
  * tagged by its hash, and each match is then verified one column at a time.
@@ -82,6 +82,10 @@ public final class GroupTable {
 
   public void grow(int capacity) {
     index.grow(capacity);
+  }
+
+  boolean isPartitioned() {
+    return index.isPartitioned();
   }
 
   boolean tryPartition() {

@@ -20,6 +20,7 @@ final class SlotTable {
   private long[] slots = new long[INITIAL_LENGTH];
   private int shift = Long.numberOfLeadingZeros(INITIAL_LENGTH - 1);
   private int size;
+  private int[] pendingRows = new int[0];
 
   /** Receives the entries of a table. */
   interface EntryConsumer {
@@ -82,6 +83,60 @@ final class SlotTable {
       }
     }
     return addAt(slot, tag, newGroup);
+  }
+
+  /**
+   * Sets the groups of the first {@code count} of {@code rows}, and numbers new tags from {@code
+   * firstGroup}. Each round tries one more slot for the rows that remain, without a branch on its
+   * contents. Equal tags take the same rounds, so a group's first row is the one that adds it.
+   *
+   * @return the number of new groups, whose first rows are then at the start of {@code rows}
+   */
+  int findOrAddAll(long[] tags, int[] rows, int count, int[] groups, int firstGroup) {
+    while (size + count > slots.length / 2) {
+      grow();
+    }
+    if (pendingRows.length < count) {
+      pendingRows = new int[rows.length];
+    }
+    System.arraycopy(rows, 0, pendingRows, 0, count);
+    int firstSize = size;
+    for (int distance = 0, pendingCount = count; pendingCount > 0; distance++) {
+      pendingCount =
+          probeSlots(tags, pendingCount, distance, groups, rows, firstGroup, size - firstSize);
+    }
+    return size - firstSize;
+  }
+
+  /** One round of {@link #findOrAddAll}. Returns the number of rows that remain. */
+  private int probeSlots(
+      long[] tags,
+      int count,
+      int distance,
+      int[] groups,
+      int[] newRows,
+      int firstGroup,
+      int previousNewCount) {
+    long[] table = slots;
+    int[] pending = pendingRows;
+    int newCount = previousNewCount;
+    int remainingCount = 0;
+    for (int i = 0; i < count; i++) {
+      int row = pending[i];
+      long tag = tags[row];
+      int slot = (getHomeSlot(tag) + distance) & (table.length - 1);
+      long entry = table[slot];
+      long emptyMask = ((entry - 1) & ~entry) >> 63;
+      entry |= ((tag << GROUP_BITS) | (firstGroup + newCount + 1)) & emptyMask;
+      table[slot] = entry;
+      groups[row] = getGroup(entry);
+      newRows[newCount] = row;
+      newCount -= (int) emptyMask;
+      pending[remainingCount] = row;
+      remainingCount += (int) (-((entry >>> GROUP_BITS) ^ tag) >>> 63);
+    }
+    size += newCount - previousNewCount;
+    return remainingCount;
   }
 
   /** Adds an entry even if another has the same tag. */

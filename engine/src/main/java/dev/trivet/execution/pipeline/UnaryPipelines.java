@@ -41,6 +41,9 @@ final class UnaryPipelines {
   Pipeline prepare(Unary node, Scope scope) {
     Pipeline input = executor.prepare(node.input(), scope);
     Pipeline perLane = sinks -> input.run(createOperators(node, scope.task, sinks));
+    if (PartitionedOperators.canPartition(node, executor.analysis.getFields(node.input()))) {
+      return sinks -> runPartitioned(node, input, sinks);
+    }
     if (executor.getLaneCount() == 1) {
       return perLane;
     }
@@ -63,19 +66,35 @@ final class UnaryPipelines {
         executor.runLanes(lane -> (lane == 0 ? operator : sinks.get(lane)).finish());
       };
     }
-    return sinks -> {
-      LocalExchange exchange =
-          new LocalExchange(
-              executor.analysis.getFields(node.input()),
-              Column.findIndexes(keys, node.input().outputs()),
-              sinks.size(),
-              executor.context.getBatchRowCount(),
-              executor.context.createReservation());
-      executor.fork(() -> input.run(LaneSinks.wrapEach(sinks, _ -> exchange.openSender())));
-      executor.drainReaders(
-          IntStream.range(0, sinks.size()).mapToObj(exchange::openReceiver).toList(),
-          createOperators(node, task, sinks));
-    };
+    return sinks -> exchangeRows(node, keys, input, createOperators(node, task, sinks));
+  }
+
+  /** Like {@link #partitionRows}, but rows cross the exchange only if they are not buffered. */
+  private void runPartitioned(Unary node, Pipeline input, List<BatchSink> sinks) {
+    PartitionedOperators partitioned =
+        new PartitionedOperators(
+            node, executor.analysis.getFields(node.input()), sinks.size(), executor.context);
+    Pipeline buffered = targets -> input.run(LaneSinks.wrapEach(targets, partitioned::openInput));
+    List<BatchSink> operators = LaneSinks.wrapEach(sinks, partitioned::createOperator);
+    if (sinks.size() == 1) {
+      buffered.run(operators);
+    } else {
+      exchangeRows(node, PartitionedOperators.getKeys(node), buffered, operators);
+    }
+  }
+
+  private void exchangeRows(
+      Unary node, List<Column> keys, Pipeline input, List<BatchSink> operators) {
+    LocalExchange exchange =
+        new LocalExchange(
+            executor.analysis.getFields(node.input()),
+            Column.findIndexes(keys, node.input().outputs()),
+            operators.size(),
+            executor.context.getBatchRowCount(),
+            executor.context.createReservation());
+    executor.fork(() -> input.run(LaneSinks.wrapEach(operators, _ -> exchange.openSender())));
+    executor.drainReaders(
+        IntStream.range(0, operators.size()).mapToObj(exchange::openReceiver).toList(), operators);
   }
 
   /** All lanes sort and merge, into lane 0's sink, so that later operators keep the order. */

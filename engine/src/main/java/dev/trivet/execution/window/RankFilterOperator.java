@@ -1,5 +1,6 @@
 package dev.trivet.execution.window;
 
+import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
@@ -12,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The operator of a {@link RankFilter}. It never spills, because it may emit rows at any time. */
-public final class RankFilterOperator implements BatchSink {
+public final class RankFilterOperator implements PartitionSink {
   /** Keeps every array, and the count of partitions, far below their limits. */
   private static final long MAX_RETAINED_BYTES = 1L << 29;
 
@@ -54,8 +55,7 @@ public final class RankFilterOperator implements BatchSink {
   }
 
   /** Creates an operator that holds its rows for as long as it has memory. */
-  static BatchSink createFinal(
-      RankFilter node, List<Field> fields, OperatorContext context, BatchSink downstream) {
+  static PartitionSink createFinal( RankFilter node, List<Field> fields, OperatorContext context, PartitionSink downstream) {
     return new RankFilterOperator(node, fields, null, context, downstream);
   }
 
@@ -78,6 +78,14 @@ public final class RankFilterOperator implements BatchSink {
     // Growth and compaction each need a second copy.
     if (isFull || (2 * bytes > memory.getBytes() && !memory.tryResize(2 * bytes))) {
       flush();
+    }
+  }
+
+  @Override
+  public void endPartition() {
+    flush();
+    if (downstream instanceof PartitionSink window) {
+      window.endPartition();
     }
   }
 

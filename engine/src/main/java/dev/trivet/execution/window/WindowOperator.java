@@ -1,5 +1,6 @@
 package dev.trivet.execution.window;
 
+import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
@@ -15,7 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** The operator of a {@link PlanNode.Window}. */
-public final class WindowOperator implements BatchSink {
+public final class WindowOperator implements PartitionSink {
   private final PlanNode.Window node;
   private final OperatorContext context;
   private final BatchSink downstream;
@@ -39,12 +40,12 @@ public final class WindowOperator implements BatchSink {
     gatherer = new BatchGatherer(fields.size());
   }
 
-  public static BatchSink create(
+  public static PartitionSink create(
       PlanNode.Window node,
       List<Field> inputFields,
       OperatorContext context,
       BatchSink downstream) {
-    BatchSink window = new WindowOperator(node, inputFields, context, downstream);
+    PartitionSink window = new WindowOperator(node, inputFields, context, downstream);
     RankLimit limit = node.rankLimit();
     return limit == null
         ? window
@@ -62,11 +63,17 @@ public final class WindowOperator implements BatchSink {
   }
 
   @Override
-  public void finish() {
+  public void endPartition() {
     try (sorter;
         SortedInput input = new SortedInput(node, sorter.materialize(), rowCount, context)) {
       emitRows(input);
     }
+    rowCount = 0;
+  }
+
+  @Override
+  public void finish() {
+    endPartition();
     downstream.finish();
   }
 

@@ -1,0 +1,81 @@
+package dev.trivet.execution.partition;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.columnar.RowPacker;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.execution.OperatorContext;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** The rows that one lane has buffered. */
+final class LaneBuffer {
+  final Queue<PartitionRun> runs = new ArrayDeque<>();
+  final KeyCounter keyCounter = new KeyCounter();
+  final MemoryReservation memory;
+
+  private final RowLayout layout;
+  private final OperatorContext context;
+  private final KeyHasher hasher;
+  private final RowPacker packer;
+  private final RunBuilder builder;
+  private long runBytes;
+
+  LaneBuffer(RowLayout layout, KeyHasher hasher, OperatorContext context) {
+    this.layout = layout;
+    this.hasher = hasher;
+    this.context = context;
+    packer = new RowPacker(layout);
+    builder = new RunBuilder(layout.getPackedTypes(), context.getBatchRowCount());
+    memory = context.createReservation();
+  }
+
+  /** Returns whether the rows now fill a run. */
+  boolean addRows(Batch batch) {
+    long[] hashes = hasher.hash(batch);
+    remixHashes(hashes, batch.rowCount());
+    keyCounter.addHashes(hashes, batch.rowCount());
+    builder.appendRows(packer.pack(batch), hashes);
+    return builder.isFull();
+  }
+
+  void endRun() {
+    if (builder.getRows().rowCount() > 0) {
+      PartitionRun run = builder.buildRun();
+      runs.add(run);
+      runBytes += run.getRetainedBytes();
+    }
+  }
+
+  long getRunBytes() {
+    return runBytes;
+  }
+
+  /** Returns the memory of the rows, including that of the next run. */
+  long getRequiredBytes() {
+    return runBytes + 2 * builder.getRetainedBytes();
+  }
+
+  /** Moves all rows to {@code sink}, and releases their memory. Rows of a key keep their order. */
+  void drainRows(BatchSink sink) {
+    RunReader reader = new RunReader(layout, context, sink);
+    for (PartitionRun run; (run = runs.poll()) != null; ) {
+      runBytes -= run.getRetainedBytes();
+      memory.resize(Math.min(memory.getBytes(), runBytes));
+      reader.readRows(run.rows(), 0, run.rows().rowCount());
+    }
+    memory.close();
+    Batch lastRows = builder.getRows();
+    reader.readRows(lastRows, 0, lastRows.rowCount());
+    reader.flushRows();
+  }
+
+  /** All rows of a task agree in the bits of their hashes that routed them to it. */
+  private static void remixHashes(long[] hashes, int count) {
+    for (int i = 0; i < count; i++) {
+      hashes[i] = KeyHasher.mix(hashes[i]);
+    }
+  }
+}

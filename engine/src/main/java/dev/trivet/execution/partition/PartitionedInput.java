@@ -1,0 +1,233 @@
+package dev.trivet.execution.partition;
+
+import static dev.trivet.execution.partition.PartitionRun.PARTITION_COUNT;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Field;
+import dev.trivet.columnar.KeyHasher;
+import dev.trivet.columnar.RowLayout;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.execution.OperatorContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers the whole input of an operator on all lanes of a task, and then passes it to the lanes'
+ * operators one partition at a time.
+ *
+ * <p>Buffering is abandoned if the input is small, if its keys are few, or if memory is short. All
+ * rows then reach the fallback sinks, and no partition is read. The operators therefore see either
+ * all rows of a key in one partition, or none, and only they need to spill.
+ */
+public final class PartitionedInput {
+  /** The {@code groupBytes} of an operator that holds all its input rows. */
+  public static final long HOLDS_ALL_ROWS = 0;
+
+  /** The groups, or held rows, that keep an operator in a core's cache, in batches. */
+  private static final int PARTITION_BATCH_COUNT = 4;
+
+  /** A partition is split once it is this many times too large. */
+  private static final int MIN_SPLIT_COUNT = 4;
+
+  /** With more rows for each group, a hash table's lookups rarely insert, and cost as little. */
+  private static final int MAX_ROWS_PER_GROUP = 24;
+
+  private static final int MIN_RANGES_PER_LANE = 4;
+
+  private final RowLayout layout;
+  private final int[] keyIndexes;
+  private final List<DataType> keyTypes;
+  private final long groupBytes;
+  private final int laneCount;
+  private final OperatorContext context;
+  private final AtomicLong rowCount = new AtomicLong();
+  private final AtomicLong reservedBytes = new AtomicLong();
+  private final AtomicInteger nextRangeIndex = new AtomicInteger();
+  private volatile boolean isAbandoned;
+
+  // Guarded by this.
+  private final KeyCounter keyCounter = new KeyCounter();
+  private final List<LaneBuffer> finishedBuffers = new ArrayList<>();
+  private final List<MemoryReservation> runMemory = new ArrayList<>();
+  private List<PartitionRun> runs = List.of();
+  private int finishedWriterCount;
+  private int finishedReaderCount;
+
+  /** {@code groupBytes} is the operator's memory for one key, or {@link #HOLDS_ALL_ROWS}. */
+  public PartitionedInput(
+      List<Field> fields,
+      int[] keyIndexes,
+      long groupBytes,
+      int laneCount,
+      OperatorContext context) {
+    this.keyIndexes = keyIndexes;
+    this.groupBytes = groupBytes;
+    this.laneCount = laneCount;
+    this.context = context;
+    layout = new RowLayout(fields);
+    keyTypes = Arrays.stream(keyIndexes).mapToObj(index -> fields.get(index).type()).toList();
+  }
+
+  /** Opens one lane's input. Every lane must finish one, which then finishes {@code fallback}. */
+  public BatchSink openWriter(BatchSink fallback) {
+    return new Writer(fallback);
+  }
+
+  /** Passes partitions to {@code operator}. Each lane calls it once all writers have finished. */
+  public void readPartitions(PartitionSink operator) {
+    List<PartitionRun> allRuns;
+    long entryCount;
+    synchronized (this) {
+      allRuns = runs;
+      entryCount = groupBytes == HOLDS_ALL_ROWS ? rowCount.get() : keyCounter.estimateKeyCount();
+    }
+    if (!allRuns.isEmpty()) {
+      long maxEntryCount = (long) PARTITION_BATCH_COUNT * context.getBatchRowCount();
+      readRanges(allRuns, Math.ceilDiv(entryCount, maxEntryCount), operator);
+    }
+    synchronized (this) {
+      if (++finishedReaderCount == laneCount) {
+        runs = List.of();
+        runMemory.forEach(MemoryReservation::close);
+      }
+    }
+  }
+
+  private void readRanges(List<PartitionRun> allRuns, long targetCount, PartitionSink operator) {
+    PartitionReader reader = new PartitionReader(layout, context, operator);
+    long minRangeCount = laneCount == 1 ? 1 : (long) MIN_RANGES_PER_LANE * laneCount;
+    int rangeCount = (int) Math.min(Math.max(targetCount, minRangeCount), PARTITION_COUNT);
+    int splitCount = (int) Math.min(Math.ceilDiv(targetCount, PARTITION_COUNT), PARTITION_COUNT);
+    long rowBytes = Math.ceilDiv(reservedBytes.get(), rowCount.get());
+    int rangeIndex;
+    while (operator.needsInput() && (rangeIndex = nextRangeIndex.getAndIncrement()) < rangeCount) {
+      if (splitCount >= MIN_SPLIT_COUNT) {
+        reader.splitPartition(allRuns, rangeIndex, splitCount, rowBytes);
+      } else {
+        reader.readRange(allRuns, rangeIndex, rangeCount);
+      }
+    }
+  }
+
+  private boolean isSmall() {
+    return rowCount.get() < (long) RunBuilder.RUN_BATCH_COUNT * context.getBatchRowCount();
+  }
+
+  private synchronized long countKeys(LaneBuffer buffer) {
+    keyCounter.addKeys(buffer.keyCounter);
+    return keyCounter.estimateKeyCount();
+  }
+
+  /** Abandons buffering, and returns the buffers that no writer will drain. */
+  private synchronized List<LaneBuffer> abandonBuffers() {
+    isAbandoned = true;
+    List<LaneBuffer> buffers = List.copyOf(finishedBuffers);
+    finishedBuffers.clear();
+    return buffers;
+  }
+
+  /** Ends one writer, and returns the buffers that it must drain. */
+  private synchronized List<LaneBuffer> finishWriter(@Nullable LaneBuffer buffer) {
+    if (buffer != null) {
+      finishedBuffers.add(buffer);
+      keyCounter.addKeys(buffer.keyCounter);
+    }
+    boolean isLast = ++finishedWriterCount == laneCount;
+    if (isAbandoned || (isLast && isSmall())) {
+      return abandonBuffers();
+    }
+    if (isLast) {
+      runs = new ArrayList<>();
+      for (LaneBuffer finished : finishedBuffers) {
+        finished.endRun();
+        runs.addAll(finished.runs);
+        // The operators can use the memory in which the runs were sorted.
+        finished.memory.resize(Math.min(finished.memory.getBytes(), finished.getRunBytes()));
+        runMemory.add(finished.memory);
+      }
+      finishedBuffers.clear();
+    }
+    return List.of();
+  }
+
+  private final class Writer implements BatchSink {
+    private final BatchSink fallback;
+    private @Nullable LaneBuffer buffer;
+
+    /** The memory that the operators would need for the rows so far, as of the last run. */
+    private long operatorBytes = Long.MAX_VALUE;
+
+    Writer(BatchSink fallback) {
+      this.fallback = fallback;
+    }
+
+    @Override
+    public void accept(Batch batch) {
+      if (isAbandoned) {
+        drainOwnBuffer();
+        fallback.accept(batch);
+      } else if (!bufferRows(batch)) {
+        List<LaneBuffer> otherBuffers = abandonBuffers();
+        drainOwnBuffer();
+        otherBuffers.forEach(other -> other.drainRows(fallback));
+      }
+    }
+
+    @Override
+    public void finish() {
+      LaneBuffer lastBuffer = buffer;
+      buffer = null;
+      if (lastBuffer != null && !isAbandoned && !isSmall()) {
+        lastBuffer.endRun();
+      }
+      finishWriter(lastBuffer).forEach(abandoned -> abandoned.drainRows(fallback));
+      fallback.finish();
+    }
+
+    @Override
+    public boolean needsInput() {
+      return fallback.needsInput();
+    }
+
+    /** Buffers {@code batch}, and returns whether buffering should go on. */
+    private boolean bufferRows(Batch batch) {
+      if (buffer == null) {
+        buffer = new LaneBuffer(layout, new KeyHasher(keyTypes, keyIndexes), context);
+      }
+      long totalRowCount = rowCount.addAndGet(batch.rowCount());
+      if (buffer.addRows(batch)) {
+        if (groupBytes != HOLDS_ALL_ROWS) {
+          long keyCount = countKeys(buffer);
+          if (totalRowCount > MAX_ROWS_PER_GROUP * keyCount) {
+            return false;
+          }
+          operatorBytes = keyCount * groupBytes;
+        }
+        buffer.endRun();
+      }
+      return tryReserveBytes(buffer.memory, buffer.getRequiredBytes());
+    }
+
+    /** The plan has reserved only the operators' memory, so the excess displaces nothing. */
+    private boolean tryReserveBytes(MemoryReservation memory, long bytes) {
+      long growthBytes = bytes - memory.getBytes();
+      return growthBytes <= 0
+          || (reservedBytes.addAndGet(growthBytes) <= operatorBytes
+              ? memory.tryResize(bytes)
+              : memory.tryResizeOptional(bytes));
+    }
+
+    private void drainOwnBuffer() {
+      if (buffer != null) {
+        buffer.drainRows(fallback);
+        buffer = null;
+      }
+    }
+  }
+}
