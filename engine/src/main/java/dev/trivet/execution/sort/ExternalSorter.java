@@ -84,8 +84,7 @@ public final class ExternalSorter implements AutoCloseable {
   public Supplier<RowCursor> materialize() {
     if (runs.isEmpty()) {
       int[] sortedRows = reorderBuffer();
-      RowCursor cursor = new RowCursor.InMemory(buffer.build(), sortedRows);
-      return () -> cursor;
+      return new RowCursor.InMemory(buffer.build(), sortedRows);
     }
     spillBuffer();
     mergeRunsDownTo(1);

@@ -40,6 +40,21 @@ public final class KeyPrefixes {
     };
   }
 
+  /** Sets {@code prefixes[i]} to that of {@code rows[i]}, from {@code start} up to {@code end}. */
+  static void readPrefixes(
+      DataType type, Vector vector, int offset, int[] rows, int start, int end, long[] prefixes) {
+    if (type.isOrderedLong()) {
+      long[] values = ((LongVector) vector).values();
+      for (int i = start; i < end; i++) {
+        prefixes[i] = values[rows[i]];
+      }
+      return;
+    }
+    for (int i = start; i < end; i++) {
+      prefixes[i] = getPrefix(type, vector, rows[i], offset);
+    }
+  }
+
   /** Returns whether all values with this {@code prefix} are equal. */
   static boolean isComplete(DataType type, long prefix) {
     return type.isLong()

@@ -1,5 +1,6 @@
 package dev.trivet.execution.sort;
 
+import java.util.function.Supplier;
 import dev.trivet.columnar.Batch;
 
 /** Access to sorted rows by position. Moving forward is cheap; moving back may reread a file. */
@@ -16,8 +17,13 @@ public interface RowCursor extends AutoCloseable {
   @Override
   default void close() {}
 
-  /** Unsorted rows and the permutation that sorts them. */
-  record InMemory(Batch rows, int[] sortedRows) implements RowCursor {
+  /** Unsorted rows and the permutation that sorts them. It has no position, so it supplies itself. */
+  record InMemory(Batch rows, int[] sortedRows) implements RowCursor, Supplier<RowCursor> {
+    @Override
+    public RowCursor get() {
+      return this;
+    }
+
     @Override
     public int seek(long position) {
       return sortedRows[(int) position];

@@ -1,5 +1,6 @@
 package dev.trivet.execution.sort;
 
+import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.PreemptibleSort;
@@ -8,8 +9,8 @@ import java.util.Arrays;
 /**
  * Sorts the row numbers of one batch, most significant key first.
  *
- * <p>Each step packs the differing high bits of a range's key prefixes above the row numbers, sorts
- * those longs, and refines each run of ties. Rows are compared one by one only in short runs.
+ * <p>Each step packs the differing high bits of a range's key prefixes above the row numbers, with
+ * those of the next keys while they fit, sorts those longs, and refines each run of ties. Rows are compared one by one only in short runs.
  */
 public final class RowSorter {
   public static final int BYTES_PER_ROW = Integer.BYTES + Long.BYTES;
@@ -25,7 +26,11 @@ public final class RowSorter {
   private final int[] rows;
   private final long[] entries;
   private final int rowBits;
-  private int uncheckedRowCount;
+  private final EntrySorter entrySorter = new EntrySorter();
+ private int uncheckedRowCount;
+
+/** Entries have {@code keyBits} bits, with whole prefixes of the keys before {@code keyEnd}. */
+ private record Packing(int keyBits, int keyEnd) {}
 
   public RowSorter(Batch batch, RowOrder order, Runnable checkpoint) {
     this.batch = batch;
@@ -100,8 +105,14 @@ public final class RowSorter {
       sortByComparator(start, end, keyIndex);
       return;
     }
-    int droppedBits = packPrefixes(start, end, order.keys()[keyIndex], offset);
-    PreemptibleSort.sortLongs(entries, start, end);
+    Packing packing = packPrefixes(start, end, keyIndex, offset);
+    if (packing.keyEnd > keyIndex && order.keys()[keyIndex].type().isLong()) {
+      packing = appendKeys(start, end, packing);
+    }
+    for (int i = start; i < end; i++) {
+      entries[i] = (entries[i] << rowBits) | rows[i];
+    }
+    entrySorter.sortEntries(entries, start, end, rowBits, packing.keyBits);
     long rowMask = (1L << rowBits) - 1;
     for (int i = start; i < end; i++) {
       rows[i] = (int) (entries[i] & rowMask);
@@ -111,7 +122,9 @@ public final class RowSorter {
       if (i < end && (entries[i] ^ entries[tieStart]) <= rowMask) {
         continue;
       }
-      if (i - tieStart > 1 && droppedBits > 0) {
+      if (i - tieStart > 1 && packing.keyEnd > keyIndex + 1) {
+        sortByKey(tieStart, i, packing.keyEnd, depth + 1);
+      } else if (i - tieStart > 1 && packing.keyEnd == keyIndex) {
         sortByPrefix(tieStart, i, keyIndex, offset, depth + 1);
       } else if (i - tieStart > 1) {
         sortEqualPrefixes(tieStart, i, keyIndex, offset, depth + 1);
@@ -120,8 +133,9 @@ public final class RowSorter {
     }
   }
 
-  /** Fills the range's non-negative entries, and returns how many low prefix bits did not fit. */
-  private int packPrefixes(int start, int end, RowOrder.Key key, int offset) {
+  /** Sets the range's entries to as many high bits of their differing prefixes as fit. */
+  private Packing packPrefixes(int start, int end, int keyIndex, int offset) {
+    RowOrder.Key key = order.keys()[keyIndex];
     Vector vector = batch.getColumn(key.index());
     long inversion = key.descending() ? -1 : 0;
     long minimum = Long.MAX_VALUE;
@@ -129,18 +143,62 @@ public final class RowSorter {
     for (int i = start; i < end; ) {
       int stepEnd = i + Math.min(Batch.DEFAULT_ROW_COUNT, end - i);
       chargeRows(stepEnd - i);
+      KeyPrefixes.readPrefixes(key.type(), vector, offset, rows, i, stepEnd, entries);
       for (; i < stepEnd; i++) {
-        long prefix = KeyPrefixes.getPrefix(key.type(), vector, rows[i], offset) ^ inversion;
+        long prefix = entries[i] ^ inversion;
         entries[i] = prefix;
         minimum = Math.min(minimum, prefix);
         maximum = Math.max(maximum, prefix);
       }
     }
-    int droppedBits = Math.max(0, rowBits + 1 - Long.numberOfLeadingZeros(maximum - minimum));
+    int prefixBits = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    int droppedBits = Math.max(0, prefixBits - getMaxKeyBits());
     for (int i = start; i < end; i++) {
-      entries[i] = (((entries[i] - minimum) >>> droppedBits) << rowBits) | rows[i];
+      entries[i] = (entries[i] - minimum) >>> droppedBits;
     }
-    return droppedBits;
+    return new Packing(prefixBits - droppedBits, droppedBits > 0 ? keyIndex : keyIndex + 1);
+  }
+
+  /** Appends the next keys to the entries while they are longs, the last one perhaps in part. */
+  private Packing appendKeys(int start, int end, Packing packing) {
+    int keyBits = packing.keyBits;
+    int keyEnd = packing.keyEnd;
+    for (; keyEnd < order.keys().length && keyBits < getMaxKeyBits(); keyEnd++) {
+      RowOrder.Key key = order.keys()[keyEnd];
+      Vector vector = batch.getColumn(key.index());
+      if (!key.type().isOrderedLong() || vector.nulls() != null) {
+        break;
+      }
+      chargeRows(end - start);
+      long inversion = key.descending() ? -1 : 0;
+      keyBits +=
+          appendKey(start, end, ((LongVector) vector).values(), inversion, getMaxKeyBits() - keyBits);
+      if (keyBits > getMaxKeyBits()) {
+        return new Packing(getMaxKeyBits(), keyEnd);
+      }
+    }
+    return new Packing(keyBits, keyEnd);
+  }
+
+  /** Appends up to {@code maxBits} high bits of a key, and returns how many differ in all. */
+  private int appendKey(int start, int end, long[] values, long inversion, int maxBits) {
+    long minimum = Long.MAX_VALUE;
+    long maximum = Long.MIN_VALUE;
+    for (int i = start; i < end; i++) {
+      minimum = Math.min(minimum, values[rows[i]] ^ inversion);
+      maximum = Math.max(maximum, values[rows[i]] ^ inversion);
+    }
+    int valueBits = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+    int keptBits = Math.min(valueBits, maxBits);
+    for (int i = start; i < end; i++) {
+      long code = (values[rows[i]] ^ inversion) - minimum;
+      entries[i] = (entries[i] << keptBits) | (code >>> (valueBits - keptBits));
+    }
+    return valueBits;
+  }
+
+  private int getMaxKeyBits() {
+    return Long.SIZE - 1 - rowBits;
   }
 
   private void sortEqualPrefixes(int start, int end, int keyIndex, int offset, int depth) {

@@ -1,5 +1,6 @@
 package dev.trivet.execution.window;
 
+import org.jspecify.annotations.Nullable;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.execution.sort.RowCursor;
@@ -12,13 +13,15 @@ final class RunScanner {
   private final RowCursor cursor;
   private final long rowCount;
   private final BatchBuilder savedRow;
-  private long runIndex;
+  private final @Nullable RunStarts runStarts;
+private long runIndex;
   private long runStart;
 
   RunScanner(SortedInput input, RowOrder order) {
     this.order = order;
     cursor = input.openCursor();
     rowCount = input.getRowCount();
+    runStarts = cursor instanceof RowCursor.InMemory rows ? RunStarts.tryCreate(rows, order, input.getBatchRowCount()) : null;
     savedRow = new BatchBuilder(Column.getTypes(input.getColumns()));
   }
 
@@ -28,12 +31,16 @@ final class RunScanner {
    */
   long findRunStart(long index) {
     for (; runIndex < index && runStart < rowCount; runIndex++) {
-      runStart =
-          order.keys().length == 0
-              ? rowCount
-              : cursor instanceof RowCursor.InMemory rows ? searchRunEnd(rows) : findRunEnd();
+      runStart = runStarts == null ? findNextStart() : runStarts.findNextStart();
     }
     return runStart;
+  }
+
+  private long findNextStart() {
+    if (order.keys().length == 0) {
+      return rowCount;
+    }
+    return cursor instanceof RowCursor.InMemory rows ? searchRunEnd(rows) : findRunEnd();
   }
 
   /** Doubles its step and then halves it, so that a long run takes few comparisons. */

@@ -1,5 +1,6 @@
 package dev.trivet.execution.window;
 
+import org.jspecify.annotations.Nullable;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.sort.RowCursor;
@@ -64,6 +65,11 @@ final class SortedInput implements AutoCloseable {
 
   void checkpoint() {
     context.checkpoint();
+  }
+
+  /** Returns the rows, or null if they have spilled. */
+  RowCursor.@Nullable InMemory findResidentRows() {
+    return cursorFactory instanceof RowCursor.InMemory rows ? rows : null;
   }
 
   RowCursor openCursor() {

@@ -12,7 +12,7 @@ interface WindowFunction {
       default ->
           WindowFunctions.isWindowFunction(call.function())
               ? new RankingFunction(call, input)
-              : new SlidingAggregate(call, input);
+              : RunningTotal.tryCreate(call, input).orElseGet(() -> new SlidingAggregate(call, input));
     };
   }
 

@@ -61,21 +61,15 @@ public final class LongArithmeticEvaluator implements CompiledExpression {
   }
 
   private boolean mayOverflow(long[] a, long[] b, int rowCount) {
-    double leftBound = getMagnitudeBound(a, rowCount);
-    double rightBound = getMagnitudeBound(b, rowCount);
+    double leftBound = TypeRanges.getMagnitudeBound(a, rowCount);
+    double rightBound = TypeRanges.getMagnitudeBound(b, rowCount);
     double bound =
         operator == LongOperator.MULTIPLY ? leftBound * rightBound : leftBound + rightBound;
     // The margin covers the rounding of the doubles.
     return bound * 1.001 >= Math.min((double) maximum, -(double) minimum);
   }
 
-  private static double getMagnitudeBound(long[] values, int rowCount) {
-    long bits = 0;
-    for (int row = 0; row < rowCount; row++) {
-      bits |= values[row] ^ (values[row] >> 63);
-    }
-    return (double) bits + 1;
-  }
+  
 
   private void applyChecked(
       long[] a, long[] b, boolean @Nullable [] nulls, long[] output, int rowCount) {

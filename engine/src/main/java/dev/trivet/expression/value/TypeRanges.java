@@ -17,6 +17,15 @@ public final class TypeRanges {
 
   private TypeRanges() {}
 
+  /** Returns a bound, at most twice too high, of the absolute values of the first {@code count}. */
+  public static double getMagnitudeBound(long[] values, int count) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits |= values[i] ^ (values[i] >> 63);
+    }
+    return (double) bits + 1;
+  }
+
   public static long getMinimum(DataType type) {
     return switch (type.kind()) {
       case BOOLEAN -> 0;
