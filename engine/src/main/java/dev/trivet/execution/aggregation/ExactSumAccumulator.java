@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExactSumAccumulator extends Accumulator {
   private static final int CARRY_BYTES = 80;
+private static final double MAX_UNCHECKED_STATE = 0x1p62;
   private static final int MAX_CACHED_STATE_COUNT = 1 << 15;
 
   private final DataType type;
@@ -31,6 +32,14 @@ final class ExactSumAccumulator extends Accumulator {
   private long[] states = new long[0];
   private @Nullable BigInteger[] carries = new BigInteger[0];
   private long[] loadedStates = new long[0];
+
+  /** A bound of the absolute values of all states. */
+  private double stateBound;
+
+  /** The rows since {@link #stateBound} was last derived from the states themselves. */
+  private long boundedRowCount;
+
+
   private long[] output = new long[0];
   private boolean[] outputNulls = new boolean[0];
 
@@ -58,15 +67,25 @@ final class ExactSumAccumulator extends Accumulator {
     if (states.length > MAX_CACHED_STATE_COUNT) {
       loadStates(groups, rowCount);
     }
-    for (int row = 0; row < rowCount; row++) {
-      row =
-          skipped == null
-              ? addUntilOverflow(values, groups, row, rowCount)
-              : addUntilOverflow(values, skipped, groups, row, rowCount);
-      if (row < rowCount) {
-        addValue(groups[row], values[row]);
-      }
+    if (mayOverflow(values, rowCount)) {
+      addCheckedValues(values, skipped, groups, rowCount);
+    } else if (skipped == null) {
+      addValues(values, groups, states, rowCount);
+    } else {
+      addValues(values, skipped, groups, states, rowCount);
     }
+  }
+
+  /** Adds {@code values} to the bound of the states, as if all belonged to the largest. */
+  private boolean mayOverflow(long[] values, int rowCount) {
+    double growth = 2.0 * rowCount * TypeRanges.getMagnitudeBound(values, rowCount);
+    if (stateBound + growth > MAX_UNCHECKED_STATE && boundedRowCount >= states.length) {
+      stateBound = TypeRanges.getMagnitudeBound(states, states.length);
+      boundedRowCount = 0;
+    }
+    boundedRowCount += rowCount;
+    stateBound += growth;
+    return stateBound > MAX_UNCHECKED_STATE;
   }
 
   /** Brings states into the cache with a loop short enough for many misses to overlap. */
@@ -81,31 +100,27 @@ final class ExactSumAccumulator extends Accumulator {
     }
   }
 
-  /** Returns the first row that needs a carry. The loop makes no call, so it stays in registers. */
-  private int addUntilOverflow(long[] values, int[] groups, int start, int end) {
-    long[] sums = states;
-    for (int row = start; row < end; row++) {
-      int group = groups[row];
-      if (overflows(sums[group], values[row])) {
-        return row;
+  private void addCheckedValues(
+      long[] values, boolean @Nullable [] skipped, int[] groups, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      if (skipped == null || !skipped[row]) {
+        addValue(groups[row], values[row]);
       }
-      sums[group] = (sums[group] + 2 * values[row]) | 1;
     }
-    return end;
   }
 
-  private int addUntilOverflow(long[] values, boolean[] skipped, int[] groups, int start, int end) {
-    long[] sums = states;
-    for (int row = start; row < end; row++) {
-      int group = groups[row];
-      long inclusion = (skipped[row] ? 1L : 0L) ^ 1;
-      long value = values[row] & -inclusion;
-      if (overflows(sums[group], value)) {
-        return row;
-      }
-      sums[group] = (sums[group] + 2 * value) | inclusion;
+  private static void addValues(long[] values, int[] groups, long[] sums, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      sums[groups[row]] = (sums[groups[row]] + 2 * values[row]) | 1;
     }
-    return end;
+  }
+
+  private static void addValues(
+      long[] values, boolean[] skipped, int[] groups, long[] sums, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long inclusion = (skipped[row] ? 1 : 0) ^ 1;
+      sums[groups[row]] = (sums[groups[row]] + 2 * (values[row] & -inclusion)) | inclusion;
+    }
   }
 
   @Override
@@ -138,6 +153,7 @@ final class ExactSumAccumulator extends Accumulator {
   @Override
   public void reset(int start, int end) {
     Arrays.fill(states, start, end, 0);
+    
     if (start < carries.length) {
       Arrays.fill(carries, start, Math.min(end, carries.length), null);
     }
@@ -199,6 +215,7 @@ final class ExactSumAccumulator extends Accumulator {
   }
 
   private void addValue(int group, long value) {
+stateBound = Double.POSITIVE_INFINITY;
     if (overflows(states[group], value)) {
       addCarry(group, BigInteger.valueOf(states[group] >> 1).add(BigInteger.valueOf(value)));
       states[group] = 1;

@@ -4,42 +4,79 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.partition.PartialInput;
+import dev.trivet.execution.partition.PartitionSink;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** An aggregate that flushes its groups when it is full, and bypasses them if it gains little. */
+/**
+ * An aggregate that may emit a group several times, and therefore never outgrows the cache.
+ *
+ * <p>Its table is flushed early if the older groups get no more rows, as with clustered keys. Once
+ * it is full, later rows are buffered and aggregated by partition. If even that would combine few
+ * of them, they bypass the table for a while.
+ */
 final class PartialAggregation implements BatchSink {
-  private final ReductionPolicy policy = new ReductionPolicy();
-  private final Supplier<GroupStates> statesFactory;
+  /** With one more batch, this many batches of groups take a small part of a core's cache. */
+  private static final int SMALL_TABLE_BATCH_COUNT = 3;
+
+  /** Beyond this many batches of groups, cache misses cost more than partitioning does. */
+  private static final int FULL_TABLE_BATCH_COUNT = 31;
+
+  /** The older half of the groups is flushed if under this part of a batch belongs to it. */
+  private static final int MIN_REUSE_DIVISOR = 256;
+
+  /** With more rows for each group of a full table, the output costs less than partitioning. */
+  private static final int MAX_PARTITIONED_REDUCTION = 12;
+
+  /** A full table's rows for each group, if random keys are as many as a buffer's rows. */
+  private static final double MIN_PARTITIONED_REDUCTION = 1.005;
+
+  private final PlanNode.Aggregate node;
+  private final List<Field> fields;
+  private final OperatorContext context;
   private final BatchSink downstream;
-  private GroupStates states;
+  private final HotKeySample sample = new HotKeySample();
+  private final Table table;
+  private @Nullable PartialInput buffer;
+  private boolean hasHotKey;
+
+  /** The next rows, which bypass the table or, if a key is hot, use a small one. */
+  private long unreducedRowCount;
 
   PartialAggregation(
       PlanNode.Aggregate node, List<Field> fields, OperatorContext context, BatchSink downstream) {
+    this.node = node;
+    this.fields = fields;
+    this.context = context;
     this.downstream = downstream;
-    statesFactory = () -> new GroupStates(node, fields, ReductionPolicy.MAX_GROUP_COUNT, context);
-    states = statesFactory.get();
+    table = new Table();
   }
 
   @Override
   public void accept(Batch batch) {
-    if (policy.shouldFlush(states.getGroupCount()) || !states.tryReserve(batch.rowCount())) {
-      flush();
-    }
-    if (policy.tryBypass(batch.rowCount())) {
-      downstream.accept(states.convertRows(batch));
-    } else {
-      policy.recordRows(states.add(batch), batch.rowCount());
+    if (unreducedRowCount > 0) {
+      passRows(batch);
+    } else if (buffer == null) {
+      aggregateRows(batch);
+    } else if (!buffer.addRows(batch)) {
+      long rowCount = buffer.getRowCount();
+      long previousGroupCount = table.emittedGroupCount;
+      buffer.readPartitions(table);
+      long groupCount = table.emittedGroupCount - previousGroupCount;
+      chooseMode(rowCount >= groupCount * ReductionPolicy.MIN_REDUCTION, rowCount);
     }
   }
 
   @Override
   public void finish() {
-    try (GroupStates groups = states) {
-      groups.emit(downstream);
+    if (buffer != null) {
+      buffer.readPartitions(table);
+      buffer = null;
     }
-    downstream.finish();
+    table.finish();
   }
 
   @Override
@@ -47,13 +84,104 @@ final class PartialAggregation implements BatchSink {
     return downstream.needsInput();
   }
 
-  private void flush() {
-    states.emit(downstream);
-    if (policy.recordFlush(states.getGroupCount())) {
-      states.close();
-      states = statesFactory.get();
-    } else {
+  private void passRows(Batch batch) {
+    unreducedRowCount -= batch.rowCount();
+    if (!hasHotKey) {
+      downstream.accept(table.states.convertRows(batch));
+      return;
+    }
+    table.accept(batch);
+    if (unreducedRowCount <= 0 || hasGroups(SMALL_TABLE_BATCH_COUNT)) {
+      table.endPartition();
+    }
+  }
+
+  private void aggregateRows(Batch batch) {
+    int previousGroupCount = table.states.getGroupCount();
+int[] groups = table.states.add(batch);
+    sample.addRows(groups, batch.rowCount());
+    long rowCount = sample.getRowCount();
+    double reduction = (double) rowCount / table.states.getGroupCount();
+    boolean isFull = hasGroups(FULL_TABLE_BATCH_COUNT);
+    boolean isReducing = reduction >= ReductionPolicy.MIN_REDUCTION;
+    boolean hasStaleGroups =
+        isReducing
+            && table.states.getGroupCount() > previousGroupCount
+            && hasGroups(SMALL_TABLE_BATCH_COUNT)
+            && isClustered(groups, batch);
+    if (!isFull && !hasStaleGroups && table.states.tryReserve(context.getBatchRowCount())) {
+      return;
+    }
+    table.endPartition();
+    if (isFull ? reduction < MAX_PARTITIONED_REDUCTION : !isReducing) {
+      hasHotKey = sample.hasHotKey();
+      table.replaceStates();
+      chooseMode(isFull && reduction >= MIN_PARTITIONED_REDUCTION, rowCount);
+    }
+    sample.clear();
+  }
+
+  private void chooseMode(boolean partitionsRows, long observedRowCount) {
+    int[] keyIndexes = Column.findIndexes(node.keys(), node.input().outputs());
+    buffer = partitionsRows ? new PartialInput(fields, keyIndexes, context) : null;
+    unreducedRowCount = partitionsRows ? 0 : observedRowCount * ReductionPolicy.BYPASS_FACTOR;
+  }
+
+  private boolean hasGroups(int batchCount) {
+    return table.states.getGroupCount() >= batchCount * context.getBatchRowCount();
+  }
+
+  private boolean isClustered(int[] groups, Batch batch) {
+    int middleGroup = table.states.getGroupCount() / 2;
+    int maxReuseCount = batch.rowCount() / MIN_REUSE_DIVISOR;
+    int reuseCount = 0;
+    for (int row = 0; row < batch.rowCount() && reuseCount <= maxReuseCount; row++) {
+      reuseCount += (groups[row] - middleGroup) >>> 31;
+    }
+    return reuseCount <= maxReuseCount;
+  }
+
+  /** The groups, which are flushed at the end of a partition or when memory runs out. */
+  private final class Table implements PartitionSink {
+    GroupStates states = createStates();
+    long emittedGroupCount;
+
+    @Override
+    public void accept(Batch batch) {
+      if (!states.tryReserve(batch.rowCount())) {
+        endPartition();
+      }
+      states.add(batch);
+    }
+
+    @Override
+    public void endPartition() {
+      emittedGroupCount += states.getGroupCount();
+      states.emit(downstream);
       states.clear();
+    }
+
+    @Override
+    public void finish() {
+      try (GroupStates groups = states) {
+        groups.emit(downstream);
+      }
+      downstream.finish();
+    }
+
+    @Override
+    public boolean needsInput() {
+      return downstream.needsInput();
+    }
+
+    /** Frees the capacity of an empty table. */
+    void replaceStates() {
+      states.close();
+      states = createStates();
+    }
+
+    private GroupStates createStates() {
+      return new GroupStates(node, fields, ReductionPolicy.MAX_GROUP_COUNT, context);
     }
   }
 }

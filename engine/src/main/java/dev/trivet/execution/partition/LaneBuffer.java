@@ -1,5 +1,8 @@
 package dev.trivet.execution.partition;
 
+import java.util.Arrays;
+import java.util.List;
+import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.KeyHasher;
@@ -23,10 +26,10 @@ final class LaneBuffer {
   private final RunBuilder builder;
   private long runBytes;
 
-  LaneBuffer(RowLayout layout, KeyHasher hasher, OperatorContext context) {
+  LaneBuffer(List<Field> fields, RowLayout layout, int[] keyIndexes, OperatorContext context) {
     this.layout = layout;
-    this.hasher = hasher;
     this.context = context;
+hasher = new KeyHasher(Arrays.stream(keyIndexes).mapToObj(index -> fields.get(index).type()).toList(), keyIndexes);
     packer = new RowPacker(layout);
     builder = new RunBuilder(layout.getPackedTypes(), context.getBatchRowCount());
     memory = context.createReservation();
@@ -49,8 +52,10 @@ final class LaneBuffer {
     }
   }
 
-  long getRunBytes() {
-    return runBytes;
+  /** Also frees the memory in which runs are sorted, for the operator that reads them. */
+  void endLastRun() {
+    endRun();
+    memory.resize(Math.min(memory.getBytes(), runBytes));
   }
 
   /** Returns the memory of the rows, including that of the next run. */

@@ -22,6 +22,10 @@ final class PartitionReader {
     builder = new RunBuilder(layout.getPackedTypes(), context.getBatchRowCount());
   }
 
+  boolean needsInput() {
+    return operator.needsInput();
+  }
+
   /** Passes range {@code rangeIndex} of {@code rangeCount} ranges of partitions, as one. */
   void readRange(List<PartitionRun> runs, int rangeIndex, int rangeCount) {
     int start = rangeIndex * PARTITION_COUNT / rangeCount;

@@ -29,33 +29,30 @@ public final class PartitionedInput {
   /** The {@code groupBytes} of an operator that holds all its input rows. */
   public static final long HOLDS_ALL_ROWS = 0;
 
-  /** The groups, or held rows, that keep an operator in a core's cache, in batches. */
-  private static final int PARTITION_BATCH_COUNT = 4;
-
-  /** A partition is split once it is this many times too large. */
-  private static final int MIN_SPLIT_COUNT = 4;
+  
 
   /** With more rows for each group, a hash table's lookups rarely insert, and cost as little. */
   private static final int MAX_ROWS_PER_GROUP = 24;
 
-  private static final int MIN_RANGES_PER_LANE = 4;
+  
 
   private final RowLayout layout;
   private final int[] keyIndexes;
-  private final List<DataType> keyTypes;
+  private final List<Field> fields;
   private final long groupBytes;
   private final int laneCount;
   private final OperatorContext context;
   private final AtomicLong rowCount = new AtomicLong();
   private final AtomicLong reservedBytes = new AtomicLong();
-  private final AtomicInteger nextRangeIndex = new AtomicInteger();
+  
   private volatile boolean isAbandoned;
+private volatile @Nullable PartitionRanges ranges;
 
   // Guarded by this.
   private final KeyCounter keyCounter = new KeyCounter();
   private final List<LaneBuffer> finishedBuffers = new ArrayList<>();
   private final List<MemoryReservation> runMemory = new ArrayList<>();
-  private List<PartitionRun> runs = List.of();
+  
   private int finishedWriterCount;
   private int finishedReaderCount;
 
@@ -71,7 +68,7 @@ public final class PartitionedInput {
     this.laneCount = laneCount;
     this.context = context;
     layout = new RowLayout(fields);
-    keyTypes = Arrays.stream(keyIndexes).mapToObj(index -> fields.get(index).type()).toList();
+    this.fields = fields;
   }
 
   /** Opens one lane's input. Every lane must finish one, which then finishes {@code fallback}. */
@@ -81,36 +78,14 @@ public final class PartitionedInput {
 
   /** Passes partitions to {@code operator}. Each lane calls it once all writers have finished. */
   public void readPartitions(PartitionSink operator) {
-    List<PartitionRun> allRuns;
-    long entryCount;
-    synchronized (this) {
-      allRuns = runs;
-      entryCount = groupBytes == HOLDS_ALL_ROWS ? rowCount.get() : keyCounter.estimateKeyCount();
-    }
-    if (!allRuns.isEmpty()) {
-      long maxEntryCount = (long) PARTITION_BATCH_COUNT * context.getBatchRowCount();
-      readRanges(allRuns, Math.ceilDiv(entryCount, maxEntryCount), operator);
+    PartitionRanges bufferedRanges = ranges;
+    if (bufferedRanges != null) {
+      bufferedRanges.readRanges(new PartitionReader(layout, context, operator));
     }
     synchronized (this) {
       if (++finishedReaderCount == laneCount) {
-        runs = List.of();
+        ranges = null;
         runMemory.forEach(MemoryReservation::close);
-      }
-    }
-  }
-
-  private void readRanges(List<PartitionRun> allRuns, long targetCount, PartitionSink operator) {
-    PartitionReader reader = new PartitionReader(layout, context, operator);
-    long minRangeCount = laneCount == 1 ? 1 : (long) MIN_RANGES_PER_LANE * laneCount;
-    int rangeCount = (int) Math.min(Math.max(targetCount, minRangeCount), PARTITION_COUNT);
-    int splitCount = (int) Math.min(Math.ceilDiv(targetCount, PARTITION_COUNT), PARTITION_COUNT);
-    long rowBytes = Math.ceilDiv(reservedBytes.get(), rowCount.get());
-    int rangeIndex;
-    while (operator.needsInput() && (rangeIndex = nextRangeIndex.getAndIncrement()) < rangeCount) {
-      if (splitCount >= MIN_SPLIT_COUNT) {
-        reader.splitPartition(allRuns, rangeIndex, splitCount, rowBytes);
-      } else {
-        reader.readRange(allRuns, rangeIndex, rangeCount);
       }
     }
   }
@@ -143,15 +118,16 @@ public final class PartitionedInput {
       return abandonBuffers();
     }
     if (isLast) {
-      runs = new ArrayList<>();
+      List<PartitionRun> runs = new ArrayList<>();
       for (LaneBuffer finished : finishedBuffers) {
-        finished.endRun();
+        finished.endLastRun();
         runs.addAll(finished.runs);
-        // The operators can use the memory in which the runs were sorted.
-        finished.memory.resize(Math.min(finished.memory.getBytes(), finished.getRunBytes()));
         runMemory.add(finished.memory);
       }
       finishedBuffers.clear();
+      long entryCount =
+          groupBytes == HOLDS_ALL_ROWS ? rowCount.get() : keyCounter.estimateKeyCount();
+      ranges = new PartitionRanges(runs, entryCount, laneCount, context.getBatchRowCount());
     }
     return List.of();
   }
@@ -198,7 +174,7 @@ public final class PartitionedInput {
     /** Buffers {@code batch}, and returns whether buffering should go on. */
     private boolean bufferRows(Batch batch) {
       if (buffer == null) {
-        buffer = new LaneBuffer(layout, new KeyHasher(keyTypes, keyIndexes), context);
+        buffer = new LaneBuffer(fields, layout, keyIndexes, context);
       }
       long totalRowCount = rowCount.addAndGet(batch.rowCount());
       if (buffer.addRows(batch)) {
