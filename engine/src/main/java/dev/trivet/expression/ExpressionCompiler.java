@@ -15,7 +15,9 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.expression.function.FunctionRegistry;
 import dev.trivet.expression.function.Implementation;
+import dev.trivet.expression.kernel.BlendEvaluator;
 import dev.trivet.expression.kernel.BufferLimits;
+import dev.trivet.expression.kernel.CalendarKey;
 import dev.trivet.expression.kernel.ComparisonEvaluator;
 import dev.trivet.expression.kernel.CompiledExpression;
 import dev.trivet.expression.kernel.CompiledFilter;
@@ -54,9 +56,6 @@ public final class ExpressionCompiler {
    * The last step of {@code percentile_cont}, on two values and a weight. For the optimizer too.
    */
   public static final String INTERPOLATE_FUNCTION = "interpolate";
-
-  private static final Set<String> CALENDAR_FUNCTIONS =
-      Set.of("extract", "date_part", "date_trunc");
 
   private static final Set<String> TRANSCENDENTALS =
       Set.of("ln", "log", "log10", "exp", "sqrt", "^", "power", "pow");
@@ -116,10 +115,11 @@ public final class ExpressionCompiler {
             compileNode(columns.getFirst()),
             new ExpressionCompiler(columns, false).compileNode(expression));
       }
-      if (columns.size() == 1
-          && columns.getFirst().type().equals(DataType.DATE)
-          && isCalendarFunction(expression)) {
+      CalendarKey calendarKey =
+          columns.size() == 1 ? CalendarKey.findKey(expression, columns.getFirst()) : null;
+      if (calendarKey != null) {
         return new DateCacheEvaluator(
+            calendarKey,
             compileNode(columns.getFirst()),
             new ExpressionCompiler(columns, false).compileNode(expression));
       }
@@ -146,21 +146,6 @@ public final class ExpressionCompiler {
         && TRANSCENDENTALS.contains(call.function())
         && call.type().equals(DataType.NUMERIC)
         && !ExpressionProperties.isVolatile(call);
-  }
-
-  /** Matches a calendar function of a column or its cast, whose other arguments are not NULL. */
-  private static boolean isCalendarFunction(Expression expression) {
-    return expression instanceof Call call
-        && CALENDAR_FUNCTIONS.contains(call.function())
-        && call.type().isLong()
-        && call.arguments().stream()
-            .allMatch(
-                argument ->
-                    switch (argument) {
-                      case Constant constant -> !constant.isNull();
-                      case Cast cast -> cast.argument() instanceof Column;
-                      default -> argument instanceof Column;
-                    });
   }
 
   private CompiledExpression compileCall(Call call) {
@@ -244,11 +229,39 @@ public final class ExpressionCompiler {
         : operand;
   }
 
+  private CompiledExpression compileLongCase(Case choice) {
+    return choice.conditions().size() == 1
+            && isInfallibleKernel(choice.results().getFirst())
+            && isInfallibleKernel(choice.otherwise())
+        ? new BlendEvaluator(
+            compileNode(choice.conditions().getFirst()),
+            compileNode(choice.results().getFirst()),
+            compileNode(choice.otherwise()))
+        : new CaseEvaluator(choice, input);
+  }
+
+  /** Returns whether {@code expression} is only vectorized loops over longs, which cannot fail. */
+  private static boolean isInfallibleKernel(Expression expression) {
+    return expression.type().isLong()
+        && switch (expression) {
+          case Column _, Constant _ -> true;
+          case Call call ->
+              call.type().kind() == Kind.DECIMAL
+                  && ArithmeticResolver.findKernelOperator(call) instanceof LongOperator operator
+                  && operator.isRingOperator()
+                  && call.arguments().stream().allMatch(ExpressionCompiler::isInfallibleKernel);
+          default -> false;
+        };
+  }
+
   /** A CASE that picks among byte string constants picks dictionary codes, which group faster. */
   private CompiledExpression compileCase(Case choice) {
     List<Expression> branches = new ArrayList<>(choice.results());
     branches.add(choice.otherwise());
-    if (choice.type().isLong() || !branches.stream().allMatch(Constant.class::isInstance)) {
+    if (choice.type().isLong()) {
+      return compileLongCase(choice);
+    }
+    if (!branches.stream().allMatch(Constant.class::isInstance)) {
       return new CaseEvaluator(choice, input);
     }
     List<Bytes> entries = new ArrayList<>();
@@ -263,8 +276,7 @@ public final class ExpressionCompiler {
       }
     }
     Expression otherwise = codes.removeLast();
-    CompiledExpression picker =
-        new CaseEvaluator(new Case(choice.conditions(), codes, otherwise), input);
+    CompiledExpression picker = compileLongCase(new Case(choice.conditions(), codes, otherwise));
     Dictionary dictionary = Dictionary.of(entries);
     return batch -> {
       LongVector picked = (LongVector) picker.evaluate(batch);

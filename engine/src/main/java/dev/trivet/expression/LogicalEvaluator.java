@@ -42,16 +42,17 @@ final class LogicalEvaluator implements CompiledExpression {
 
   private int decideRows(
       LongVector argument, int[] remaining, int count, long[] output, boolean[] nulls) {
+    long[] values = argument.values();
+    boolean[] argumentNulls = argument.nulls();
     int undecidedCount = 0;
     for (int i = 0; i < count; i++) {
       int row = remaining[i];
-      if (!argument.isNull(row) && argument.values()[row] == decidingValue) {
-        output[row] = decidingValue;
-        nulls[row] = false;
-      } else {
-        nulls[row] |= argument.isNull(row);
-        remaining[undecidedCount++] = row;
-      }
+      int nullFlag = argumentNulls == null ? 0 : argumentNulls[row] ? 1 : 0;
+      int undecidedFlag = ((int) (values[row] ^ decidingValue) & 1) | nullFlag;
+      output[row] = decidingValue ^ undecidedFlag;
+      nulls[row] = (((nulls[row] ? 1 : 0) | nullFlag) & undecidedFlag) != 0;
+      remaining[undecidedCount] = row;
+      undecidedCount += undecidedFlag;
     }
     return undecidedCount;
   }

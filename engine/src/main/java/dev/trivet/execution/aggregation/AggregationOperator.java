@@ -1,10 +1,10 @@
 package dev.trivet.execution.aggregation;
 
-import dev.trivet.columnar.RowLayout;
-import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
+import dev.trivet.columnar.RowLayout;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
 

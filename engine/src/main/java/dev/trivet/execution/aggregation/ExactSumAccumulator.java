@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExactSumAccumulator extends Accumulator {
   private static final int CARRY_BYTES = 80;
-private static final double MAX_UNCHECKED_STATE = 0x1p62;
+  private static final double MAX_UNCHECKED_STATE = 0x1p62;
   private static final int MAX_CACHED_STATE_COUNT = 1 << 15;
 
   private final DataType type;
@@ -38,7 +38,6 @@ private static final double MAX_UNCHECKED_STATE = 0x1p62;
 
   /** The rows since {@link #stateBound} was last derived from the states themselves. */
   private long boundedRowCount;
-
 
   private long[] output = new long[0];
   private boolean[] outputNulls = new boolean[0];
@@ -153,7 +152,7 @@ private static final double MAX_UNCHECKED_STATE = 0x1p62;
   @Override
   public void reset(int start, int end) {
     Arrays.fill(states, start, end, 0);
-    
+
     if (start < carries.length) {
       Arrays.fill(carries, start, Math.min(end, carries.length), null);
     }
@@ -215,7 +214,7 @@ private static final double MAX_UNCHECKED_STATE = 0x1p62;
   }
 
   private void addValue(int group, long value) {
-stateBound = Double.POSITIVE_INFINITY;
+    stateBound = Double.POSITIVE_INFINITY;
     if (overflows(states[group], value)) {
       addCarry(group, BigInteger.valueOf(states[group] >> 1).add(BigInteger.valueOf(value)));
       states[group] = 1;

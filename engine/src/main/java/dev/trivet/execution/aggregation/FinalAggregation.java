@@ -1,6 +1,5 @@
 package dev.trivet.execution.aggregation;
 
-import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
@@ -9,6 +8,7 @@ import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.SpillFile;
 import dev.trivet.execution.SpillPartitions;
+import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.plan.PlanNode;
 import java.util.Iterator;
 import java.util.List;
@@ -103,7 +103,8 @@ final class FinalAggregation implements PartitionSink {
 
   @Override
   public void endPartition() {
-    if (states != null && states.isReusable() && partitions == null ) { states.emit(downstream);
+    if (states != null && states.isReusable() && partitions == null) {
+      states.emit(downstream);
       states.clear();
       return;
     }

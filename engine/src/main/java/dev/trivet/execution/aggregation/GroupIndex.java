@@ -21,7 +21,6 @@ final class GroupIndex {
   /** A sparse array occupies no more of the cache than a hash table, but it takes more memory. */
   private static final int MAX_SPARSE_LENGTH = 1 << 19;
 
-
   /** Fewer misses do not repay the rounds of {@link SlotTable#findOrAddAll}. */
   private static final int MIN_BULK_MISS_COUNT = 64;
 
@@ -67,7 +66,9 @@ final class GroupIndex {
   /** Changes to an array if that suits {@code capacity} groups, unless it is partitioned. */
   void grow(int capacity) {
     long sparseLength = Math.clamp(32L * capacity, 1 << MIN_DIRECT_BITS, MAX_SPARSE_LENGTH);
-    if (tables.length == 1 && areTagsUnique && 1L << tagBits <= Math.max(sparseLength, 8L * capacity)) {
+    if (tables.length == 1
+        && areTagsUnique
+        && 1L << tagBits <= Math.max(sparseLength, 8L * capacity)) {
       directSlots = new int[1 << tagBits];
       tables[0].forEachEntry((tag, group) -> directSlots[(int) tag] = group + 1);
       tables = new SlotTable[0];

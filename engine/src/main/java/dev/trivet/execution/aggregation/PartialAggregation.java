@@ -98,7 +98,7 @@ final class PartialAggregation implements BatchSink {
 
   private void aggregateRows(Batch batch) {
     int previousGroupCount = table.states.getGroupCount();
-int[] groups = table.states.add(batch);
+    int[] groups = table.states.add(batch);
     sample.addRows(groups, batch.rowCount());
     long rowCount = sample.getRowCount();
     double reduction = (double) rowCount / table.states.getGroupCount();

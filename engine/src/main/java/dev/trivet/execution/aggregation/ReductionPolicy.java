@@ -1,11 +1,9 @@
 package dev.trivet.execution.aggregation;
 
-import java.util.Arrays;
-
 /**
- * Decides when an operator that drops rows before an exchange flushes its groups, and
- * when rows bypass it because it gains little. If it gains only by hot keys or by runs of equal
- * keys, it flushes so early that its table stays in the cache.
+ * Decides when an operator that drops rows before an exchange flushes its groups, and when rows
+ * bypass it because it gains little. If it gains only by hot keys or by runs of equal keys, it
+ * flushes so early that its table stays in the cache.
  */
 public final class ReductionPolicy {
   /** With more groups than this, nearly every lookup misses the processor's caches. */
@@ -63,7 +61,7 @@ public final class ReductionPolicy {
   }
 
   /** Notes that the rows since the last flush have become {@code outputRowCount}. */
- public void recordFlush(int outputRowCount) {
+  public void recordFlush(int outputRowCount) {
     long inputRowCount = sample.getRowCount();
     if (smallTableRowCount > 0) {
       smallTableRowCount -= inputRowCount;
@@ -71,12 +69,8 @@ public final class ReductionPolicy {
       bypassRowCount = inputRowCount * BYPASS_FACTOR;
     } else if (reduction < smallReduction * MIN_FULL_TABLE_GAIN) {
       smallTableRowCount = inputRowCount * BYPASS_FACTOR;
-      
     }
     sample.clear();
     smallReduction = 0;
-    
   }
-
-  
 }

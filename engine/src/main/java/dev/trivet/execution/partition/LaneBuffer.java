@@ -1,16 +1,16 @@
 package dev.trivet.execution.partition;
 
-import java.util.Arrays;
-import java.util.List;
-import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.Field;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowPacker;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
 
 /** The rows that one lane has buffered. */
@@ -29,7 +29,10 @@ final class LaneBuffer {
   LaneBuffer(List<Field> fields, RowLayout layout, int[] keyIndexes, OperatorContext context) {
     this.layout = layout;
     this.context = context;
-hasher = new KeyHasher(Arrays.stream(keyIndexes).mapToObj(index -> fields.get(index).type()).toList(), keyIndexes);
+    hasher =
+        new KeyHasher(
+            Arrays.stream(keyIndexes).mapToObj(index -> fields.get(index).type()).toList(),
+            keyIndexes);
     packer = new RowPacker(layout);
     builder = new RunBuilder(layout.getPackedTypes(), context.getBatchRowCount());
     memory = context.createReservation();

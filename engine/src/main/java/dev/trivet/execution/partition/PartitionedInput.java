@@ -1,19 +1,13 @@
 package dev.trivet.execution.partition;
 
-import static dev.trivet.execution.partition.PartitionRun.PARTITION_COUNT;
-
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Field;
-import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +23,8 @@ public final class PartitionedInput {
   /** The {@code groupBytes} of an operator that holds all its input rows. */
   public static final long HOLDS_ALL_ROWS = 0;
 
-  
-
   /** With more rows for each group, a hash table's lookups rarely insert, and cost as little. */
   private static final int MAX_ROWS_PER_GROUP = 24;
-
-  
 
   private final RowLayout layout;
   private final int[] keyIndexes;
@@ -44,15 +34,15 @@ public final class PartitionedInput {
   private final OperatorContext context;
   private final AtomicLong rowCount = new AtomicLong();
   private final AtomicLong reservedBytes = new AtomicLong();
-  
+
   private volatile boolean isAbandoned;
-private volatile @Nullable PartitionRanges ranges;
+  private volatile @Nullable PartitionRanges ranges;
 
   // Guarded by this.
   private final KeyCounter keyCounter = new KeyCounter();
   private final List<LaneBuffer> finishedBuffers = new ArrayList<>();
   private final List<MemoryReservation> runMemory = new ArrayList<>();
-  
+
   private int finishedWriterCount;
   private int finishedReaderCount;
 

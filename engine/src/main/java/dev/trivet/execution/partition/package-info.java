@@ -7,4 +7,3 @@
  * is a slice of every run. Once the input has ended, any lane takes the next partitions.
  */
 package dev.trivet.execution.partition;
-

@@ -91,13 +91,15 @@ final class PartitionedOperators {
     long stateBytes =
         node instanceof Window window && window.rankLimit() != null
             ? window.rankLimit().maxRank() * estimateRowBytes(fields)
-            : (long) WORD_BYTES * ((Aggregate) node).calls().size() + DELAYED_ROWS_PER_GROUP * estimateRowBytes(fields);
+            : (long) WORD_BYTES * ((Aggregate) node).calls().size()
+                + DELAYED_ROWS_PER_GROUP * estimateRowBytes(fields);
     return SLOT_BYTES_PER_GROUP + estimateRowBytes(getKeyFields(node, fields)) + stateBytes;
   }
 
   private static long estimateRowBytes(List<Field> fields) {
     RowLayout layout = new RowLayout(fields);
-    return (long) WORD_BYTES * layout.getWordCount() + (long) STRING_BYTES * layout.getStringCount();
+    return (long) WORD_BYTES * layout.getWordCount()
+        + (long) STRING_BYTES * layout.getStringCount();
   }
 
   private static List<Field> getKeyFields(Unary node, List<Field> fields) {

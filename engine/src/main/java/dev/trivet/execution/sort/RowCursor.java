@@ -1,7 +1,7 @@
 package dev.trivet.execution.sort;
 
-import java.util.function.Supplier;
 import dev.trivet.columnar.Batch;
+import java.util.function.Supplier;
 
 /** Access to sorted rows by position. Moving forward is cheap; moving back may reread a file. */
 public interface RowCursor extends AutoCloseable {
@@ -17,7 +17,9 @@ public interface RowCursor extends AutoCloseable {
   @Override
   default void close() {}
 
-  /** Unsorted rows and the permutation that sorts them. It has no position, so it supplies itself. */
+  /**
+   * Unsorted rows and the permutation that sorts them. It has no position, so it supplies itself.
+   */
   record InMemory(Batch rows, int[] sortedRows) implements RowCursor, Supplier<RowCursor> {
     @Override
     public RowCursor get() {

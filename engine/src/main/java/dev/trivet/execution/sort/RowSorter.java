@@ -1,16 +1,16 @@
 package dev.trivet.execution.sort;
 
-import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
-import dev.trivet.execution.PreemptibleSort;
 import java.util.Arrays;
 
 /**
  * Sorts the row numbers of one batch, most significant key first.
  *
  * <p>Each step packs the differing high bits of a range's key prefixes above the row numbers, with
- * those of the next keys while they fit, sorts those longs, and refines each run of ties. Rows are compared one by one only in short runs.
+ * those of the next keys while they fit, sorts those longs, and refines each run of ties. Rows are
+ * compared one by one only in short runs.
  */
 public final class RowSorter {
   public static final int BYTES_PER_ROW = Integer.BYTES + Long.BYTES;
@@ -27,10 +27,10 @@ public final class RowSorter {
   private final long[] entries;
   private final int rowBits;
   private final EntrySorter entrySorter = new EntrySorter();
- private int uncheckedRowCount;
+  private int uncheckedRowCount;
 
-/** Entries have {@code keyBits} bits, with whole prefixes of the keys before {@code keyEnd}. */
- private record Packing(int keyBits, int keyEnd) {}
+  /** Entries have {@code keyBits} bits, with whole prefixes of the keys before {@code keyEnd}. */
+  private record Packing(int keyBits, int keyEnd) {}
 
   public RowSorter(Batch batch, RowOrder order, Runnable checkpoint) {
     this.batch = batch;
@@ -172,7 +172,8 @@ public final class RowSorter {
       chargeRows(end - start);
       long inversion = key.descending() ? -1 : 0;
       keyBits +=
-          appendKey(start, end, ((LongVector) vector).values(), inversion, getMaxKeyBits() - keyBits);
+          appendKey(
+              start, end, ((LongVector) vector).values(), inversion, getMaxKeyBits() - keyBits);
       if (keyBits > getMaxKeyBits()) {
         return new Packing(getMaxKeyBits(), keyEnd);
       }

@@ -1,6 +1,5 @@
 package dev.trivet.execution.window;
 
-import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
@@ -8,6 +7,7 @@ import dev.trivet.columnar.Field;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.aggregation.ReductionPolicy;
+import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.plan.PlanNode.RankFilter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,8 @@ public final class RankFilterOperator implements PartitionSink {
   }
 
   /** Creates an operator that holds its rows for as long as it has memory. */
-  static PartitionSink createFinal( RankFilter node, List<Field> fields, OperatorContext context, PartitionSink downstream) {
+  static PartitionSink createFinal(
+      RankFilter node, List<Field> fields, OperatorContext context, PartitionSink downstream) {
     return new RankFilterOperator(node, fields, null, context, downstream);
   }
 

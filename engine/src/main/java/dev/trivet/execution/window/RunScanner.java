@@ -1,11 +1,11 @@
 package dev.trivet.execution.window;
 
-import org.jspecify.annotations.Nullable;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.execution.sort.RowOrder;
 import dev.trivet.plan.Column;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the runs of rows that are equal in an order: partitions, or groups of peers. */
 final class RunScanner {
@@ -14,14 +14,17 @@ final class RunScanner {
   private final long rowCount;
   private final BatchBuilder savedRow;
   private final @Nullable RunStarts runStarts;
-private long runIndex;
+  private long runIndex;
   private long runStart;
 
   RunScanner(SortedInput input, RowOrder order) {
     this.order = order;
     cursor = input.openCursor();
     rowCount = input.getRowCount();
-    runStarts = cursor instanceof RowCursor.InMemory rows ? RunStarts.tryCreate(rows, order, input.getBatchRowCount()) : null;
+    runStarts =
+        cursor instanceof RowCursor.InMemory rows
+            ? RunStarts.tryCreate(rows, order, input.getBatchRowCount())
+            : null;
     savedRow = new BatchBuilder(Column.getTypes(input.getColumns()));
   }
 

@@ -1,11 +1,11 @@
 package dev.trivet.execution.window;
 
-import dev.trivet.expression.value.TypeRanges;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.sort.RowCursor;
+import dev.trivet.expression.value.TypeRanges;
 import dev.trivet.plan.WindowCall;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.trivet.execution.window;
 
-import org.jspecify.annotations.Nullable;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.sort.RowCursor;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A window's sorted rows. It owns the cursors and reservations of the functions that read them. */
 final class SortedInput implements AutoCloseable {

@@ -12,7 +12,8 @@ interface WindowFunction {
       default ->
           WindowFunctions.isWindowFunction(call.function())
               ? new RankingFunction(call, input)
-              : RunningTotal.tryCreate(call, input).orElseGet(() -> new SlidingAggregate(call, input));
+              : RunningTotal.tryCreate(call, input)
+                  .orElseGet(() -> new SlidingAggregate(call, input));
     };
   }
 

@@ -1,6 +1,5 @@
 package dev.trivet.execution.window;
 
-import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
@@ -8,6 +7,7 @@ import dev.trivet.columnar.BatchSizes;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Vector;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.execution.sort.ExternalSorter;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.plan.PlanNode;

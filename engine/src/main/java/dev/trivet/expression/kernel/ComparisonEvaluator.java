@@ -39,6 +39,14 @@ public final class ComparisonEvaluator implements CompiledExpression {
     Vector b = right.evaluate(batch);
     long[] output = buffer.getValues(rowCount);
     boolean[] nulls = buffer.mergeNulls(a, b, rowCount);
+    if (type.isOrderedLong()
+        && (!nullSafe || nulls == null)
+        && a instanceof LongVector leftLongs
+        && b instanceof LongVector rightLongs) {
+      LongKernels.compareRows(
+          comparison, leftLongs.values(), rightLongs.values(), output, rowCount);
+      return new LongVector(output, nulls);
+    }
     boolean isDecimal = type.kind() == Kind.DECIMAL;
     for (int row = 0; row < rowCount; row++) {
       if (nulls != null && nulls[row]) {

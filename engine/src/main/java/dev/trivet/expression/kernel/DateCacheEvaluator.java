@@ -6,8 +6,9 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorGatherer;
 
 /**
- * Evaluates a function of one DATE column once per date instead of once per row. A table has few
- * dates, and calendar arithmetic is slow. The function must return a long, and NULL only for NULL.
+ * Evaluates a function of one column once per {@link CalendarKey} instead of once per row. A table
+ * has few dates, and calendar arithmetic is slow. The function must return a long, and NULL only
+ * for NULL.
  */
 public final class DateCacheEvaluator implements CompiledExpression {
   /** Dates that are less than 11 years apart never share a slot. */
@@ -16,15 +17,19 @@ public final class DateCacheEvaluator implements CompiledExpression {
   /** No date is 2^62 days from the epoch, so a flipped bit tells a date from an empty slot. */
   private static final long KEY_FLAG = 1L << 62;
 
+  private final CalendarKey calendarKey;
   private final CompiledExpression dates;
   private final CompiledExpression function;
   private final ResultBuffer buffer = new ResultBuffer();
+  private final ResultBuffer keyBuffer = new ResultBuffer();
   private final VectorGatherer gatherer = new VectorGatherer();
   private long[] keys = new long[0];
   private long[] results = new long[0];
 
   /** {@code function} reads batches of one column. */
-  public DateCacheEvaluator(CompiledExpression dates, CompiledExpression function) {
+  public DateCacheEvaluator(
+      CalendarKey calendarKey, CompiledExpression dates, CompiledExpression function) {
+    this.calendarKey = calendarKey;
     this.dates = dates;
     this.function = function;
   }
@@ -40,14 +45,14 @@ public final class DateCacheEvaluator implements CompiledExpression {
       keys = new long[SLOT_COUNT];
       results = new long[SLOT_COUNT];
     }
-    long[] days = input.values();
+    long[] rowKeys = calendarKey.computeKeys(input.values(), rowCount, keyBuffer);
     long[] output = buffer.getValues(rowCount);
     int[] missedRows = buffer.getRows(rowCount);
     int missCount = 0;
     for (int row = 0; row < rowCount; row++) {
-      int slot = (int) days[row] & (SLOT_COUNT - 1);
+      int slot = (int) rowKeys[row] & (SLOT_COUNT - 1);
       output[row] = results[slot];
-      if (keys[slot] != (days[row] ^ KEY_FLAG) && !input.isNull(row)) {
+      if (keys[slot] != (rowKeys[row] ^ KEY_FLAG) && !input.isNull(row)) {
         missedRows[missCount++] = row;
       }
     }
@@ -55,9 +60,9 @@ public final class DateCacheEvaluator implements CompiledExpression {
       Batch missed = new Batch(missCount, gatherer.gather(input, missedRows, missCount));
       long[] computed = ((LongVector) function.evaluate(missed)).values();
       for (int i = 0; i < missCount; i++) {
-        long day = days[missedRows[i]];
-        keys[(int) day & (SLOT_COUNT - 1)] = day ^ KEY_FLAG;
-        results[(int) day & (SLOT_COUNT - 1)] = computed[i];
+        long key = rowKeys[missedRows[i]];
+        keys[(int) key & (SLOT_COUNT - 1)] = key ^ KEY_FLAG;
+        results[(int) key & (SLOT_COUNT - 1)] = computed[i];
         output[missedRows[i]] = computed[i];
       }
     }

@@ -107,7 +107,7 @@ public final class DictionaryEvaluator implements CompiledExpression {
     boolean[] nulls = coded.nulls();
     int nullIndex = coded.dictionary().size();
     for (int row = 0; nulls != null && row < rowCount; row++) {
-      indexes[row] = nulls[row] ? nullIndex : indexes[row];
+      indexes[row] += (nullIndex - indexes[row]) & -(nulls[row] ? 1 : 0);
     }
     return indexes;
   }

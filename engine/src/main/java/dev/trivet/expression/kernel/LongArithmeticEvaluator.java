@@ -69,8 +69,6 @@ public final class LongArithmeticEvaluator implements CompiledExpression {
     return bound * 1.001 >= Math.min((double) maximum, -(double) minimum);
   }
 
-  
-
   private void applyChecked(
       long[] a, long[] b, boolean @Nullable [] nulls, long[] output, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
