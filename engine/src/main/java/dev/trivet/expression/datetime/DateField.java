@@ -62,7 +62,7 @@ public enum DateField {
     this.aliases = aliases;
   }
 
-  static @Nullable DateField find(String name) {
+  public static @Nullable DateField find(String name) {
     return BY_NAME.get(name.toLowerCase(Locale.ROOT));
   }
 

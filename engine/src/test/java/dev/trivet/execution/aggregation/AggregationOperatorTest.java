@@ -1,5 +1,6 @@
 package dev.trivet.execution.aggregation;
 
+import java.util.Collections;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -132,6 +133,46 @@ class AggregationOperatorTest {
     assertSameRows(aggregate(createNode(keys, calls, false), fields, rows, context), expected);
     assertThat(context.getSpillFileCount() > 0).isEqualTo(spills);
     assertSameRows(aggregateInTwoSteps(keys, rows, context), expected);
+  }
+
+  /** With batches of 128 rows, the table is full at 3,968 groups. */
+  @ParameterizedTest
+  @CsvSource({
+    // Clustered keys, random keys with and without memory for partitions, and unique keys.
+    "8, 1, 100000000, 8000",
+    "1, 6000, 100000000, 10500",
+    "1, 6000, 1200000, 60000",
+    "1, 1, 100000000, 60000"
+  })
+  void partialStepAdaptsToItsKeys(int runLength, int keyCount, long memoryBytes, int maxRowCount) {
+    Random random = new Random(6);
+    List<List<Object>> rows = createRows(random, 60_000);
+    for (int row = 0; row < rows.size(); row++) {
+      rows.get(row).set(medium.id(), keyCount == 1 ? row / runLength : random.nextLong(keyCount));
+    }
+    List<Column> keys = List.of(medium);
+    TestOperatorContext context = new TestOperatorContext(128, memoryBytes);
+
+    assertSameRows(aggregateInTwoSteps(keys, rows, context), computeExpected(rows, keys));
+    assertThat(aggregate(createNode(keys, List.of(), true), fields, rows, context))
+        .hasSizeLessThanOrEqualTo(maxRowCount);
+  }
+
+  /** No single batch can overflow a state, but their sum does. */
+  @Test
+  void sumOverflowsAfterManyBatches() {
+    List<Column> input = List.of(wide);
+    PlanNode.Aggregate node =
+        new PlanNode.Aggregate(
+            OperatorDriver.createInput(input), List.of(), List.of(createCall("sum", null, wide)), false);
+
+    assertThat(
+            aggregate(
+                node,
+                OperatorDriver.createUnboundedFields(input),
+                Collections.nCopies(1000, List.of(1L << 55)),
+                new TestOperatorContext(4, 1 << 20)))
+        .containsExactly(List.of(BigDecimal.valueOf(1L << 55).multiply(BigDecimal.valueOf(1000))));
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.trivet.execution.sort;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.trivet.columnar.Vector;
+import dev.trivet.columnar.LongVector;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.Batch;
@@ -52,6 +56,44 @@ class RowSorterTest {
     assertThat(IntStream.range(0, ROW_COUNT).allMatch(index -> getRank(rows[index]) == index))
         .isTrue();
     assertThat(checkpointCount.get()).isGreaterThanOrEqualTo(ROW_COUNT / Batch.DEFAULT_ROW_COUNT);
+  }
+
+  /** The widths put the end of the packed bits before, at and inside a later key. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 5000, 40_000})
+  void severalKeysOfAnyWidthMatchTheComparator(int rowCount) {
+    Random random = new Random(rowCount);
+    for (int trial = 0; trial < 40; trial++) {
+      Vector[] columns = new Vector[4];
+      RowOrder.Key[] keys = new RowOrder.Key[columns.length];
+      for (int index = 0; index < columns.length; index++) {
+        columns[index] = createColumn(random, rowCount);
+        keys[index] =
+            new RowOrder.Key(index, DataType.BIGINT, random.nextBoolean(), random.nextBoolean());
+      }
+      Batch batch = new Batch(rowCount, columns);
+      RowOrder order = new RowOrder(keys);
+
+      int[] rows = new RowSorter(batch, order, () -> {}).sort();
+
+      assertThat(IntStream.of(rows).distinct().count()).isEqualTo(rowCount);
+      assertThat(
+              IntStream.range(1, rowCount)
+                  .filter(index -> order.compare(batch, rows[index - 1], batch, rows[index]) > 0))
+          .isEmpty();
+    }
+  }
+
+  private static Vector createColumn(Random random, int rowCount) {
+    int shift = random.nextInt(Long.SIZE);
+    long[] bases = random.longs(5).map(value -> value >> shift).toArray();
+    long[] values = new long[rowCount];
+    boolean[] nulls = new boolean[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = bases[random.nextInt(bases.length)] + random.nextInt(2);
+      nulls[row] = random.nextInt(8) == 0;
+    }
+    return new LongVector(values, random.nextInt(4) == 0 ? nulls : null);
   }
 
   private static int getRank(int row) {
