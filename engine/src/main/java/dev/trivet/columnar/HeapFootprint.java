@@ -23,6 +23,11 @@ public final class HeapFootprint {
 
   private HeapFootprint() {}
 
+  /** Returns the length of a long array that fills a region, and is thus never copied, or 0. */
+  public static int getUnmovedLongCount() {
+    return (int) Math.max(0, (REGION_BYTES - 2 * ARRAY_HEADER_BYTES) / Long.BYTES);
+  }
+
   public static long getArrayBytes(long[] array) {
     return getArrayBytes(array.length, Long.BYTES);
   }

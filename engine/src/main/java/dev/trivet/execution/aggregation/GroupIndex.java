@@ -19,7 +19,7 @@ final class GroupIndex {
   static final int MIN_DIRECT_BITS = 16;
 
   /** A sparse array occupies no more of the cache than a hash table, but it takes more memory. */
-  private static final int MAX_SPARSE_LENGTH = 1 << 19;
+  private static final int MAX_SPARSE_LENGTH = 1 << 20;
 
   /** Fewer misses do not repay the rounds of {@link SlotTable#findOrAddAll}. */
   private static final int MIN_BULK_MISS_COUNT = 64;

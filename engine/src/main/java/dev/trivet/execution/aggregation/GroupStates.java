@@ -23,6 +23,8 @@ final class GroupStates implements AutoCloseable {
   private final GroupTable table;
   private final Aggregator[] aggregators;
   private final BatchGatherer gatherer;
+  private final BatchGatherer keyGatherer;
+  private final KeyRuns keyRuns = new KeyRuns();
   private final boolean hasStringResults;
   private int capacity;
   private int[] rowNumbers = new int[0];
@@ -37,6 +39,7 @@ final class GroupStates implements AutoCloseable {
     memory = context.createReservation();
     table = new GroupTable(Arrays.stream(keyIndexes).mapToObj(fields::get).toList());
     gatherer = new BatchGatherer(fields.size());
+    keyGatherer = new BatchGatherer(keyIndexes.length);
     aggregators =
         node.calls().stream()
             .map(
@@ -49,6 +52,14 @@ final class GroupStates implements AutoCloseable {
 
   int getGroupCount() {
     return table.getGroupCount();
+  }
+
+  boolean isDirect() {
+    return table.isDirect();
+  }
+
+  boolean hasExactTags() {
+    return table.hasExactTags();
   }
 
   boolean hasMaxKeyBytes() {
@@ -135,6 +146,21 @@ final class GroupStates implements AutoCloseable {
     accumulate(batch, rowNumbers);
     Batch output = appendResults(batch.selectColumns(keyIndexes), 0);
     resetAggregators(rowCount);
+    return output;
+  }
+
+  /**
+   * Returns each run of adjacent rows with equal keys as a group. There must be no groups, and
+   * {@link #hasExactTags} must hold.
+   */
+  Batch combineRuns(Batch batch) {
+    int runCount = keyRuns.findRuns(computeTags(batch), batch.rowCount());
+    ensureCapacity(runCount);
+    accumulate(batch, keyRuns.getRunNumbers());
+    Batch keys =
+        keyGatherer.gather(batch.selectColumns(keyIndexes), keyRuns.getFirstRows(), runCount);
+    Batch output = appendResults(keys, 0);
+    resetAggregators(runCount);
     return output;
   }
 

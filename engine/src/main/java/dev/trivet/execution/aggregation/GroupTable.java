@@ -84,6 +84,16 @@ public final class GroupTable {
     index.grow(capacity);
   }
 
+  /** Returns whether the keys index an array. */
+  boolean isDirect() {
+    return index.isDirect();
+  }
+
+  /** Returns whether equal tags imply equal keys. */
+  boolean hasExactTags() {
+    return isKeyTag;
+  }
+
   boolean isPartitioned() {
     return index.isPartitioned();
   }

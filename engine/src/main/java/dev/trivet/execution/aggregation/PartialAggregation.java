@@ -9,6 +9,7 @@ import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,12 @@ final class PartialAggregation implements BatchSink {
   /** Beyond this many batches of groups, cache misses cost more than partitioning does. */
   private static final int FULL_TABLE_BATCH_COUNT = 31;
 
+  /** The same, if the keys index an array. */
+  private static final int FULL_ARRAY_BATCH_COUNT = 127;
+
+  /** Fewer rows for each cluster or run of a key leave too many for the next operators. */
+  private static final int MIN_CLUSTER_ROW_COUNT = 4;
+
   /** The older half of the groups is flushed if under this part of a batch belongs to it. */
   private static final int MIN_REUSE_DIVISOR = 256;
 
@@ -34,6 +41,9 @@ final class PartialAggregation implements BatchSink {
   /** A full table's rows for each group, if random keys are as many as a buffer's rows. */
   private static final double MIN_PARTITIONED_REDUCTION = 1.005;
 
+  /** If a group has no more runs of adjacent rows, each run becomes a group without a lookup. */
+  private static final double MAX_RUNS_PER_GROUP = 1.125;
+
   private final PlanNode.Aggregate node;
   private final List<Field> fields;
   private final OperatorContext context;
@@ -42,6 +52,7 @@ final class PartialAggregation implements BatchSink {
   private final Table table;
   private @Nullable PartialInput buffer;
   private boolean hasHotKey;
+  private boolean combinesRuns;
 
   /** The next rows, which bypass the table or, if a key is hot, use a small one. */
   private long unreducedRowCount;
@@ -59,6 +70,10 @@ final class PartialAggregation implements BatchSink {
   public void accept(Batch batch) {
     if (unreducedRowCount > 0) {
       passRows(batch);
+    } else if (combinesRuns) {
+      Batch runs = table.states.combineRuns(batch);
+      combinesRuns = (runs.rowCount() - 1) * MIN_CLUSTER_ROW_COUNT <= 2 * batch.rowCount();
+      downstream.accept(runs);
     } else if (buffer == null) {
       aggregateRows(batch);
     } else if (!buffer.addRows(batch)) {
@@ -102,16 +117,22 @@ final class PartialAggregation implements BatchSink {
     sample.addRows(groups, batch.rowCount());
     long rowCount = sample.getRowCount();
     double reduction = (double) rowCount / table.states.getGroupCount();
-    boolean isFull = hasGroups(FULL_TABLE_BATCH_COUNT);
+    boolean isFull =
+        hasGroups(table.states.isDirect() ? FULL_ARRAY_BATCH_COUNT : FULL_TABLE_BATCH_COUNT);
     boolean isReducing = reduction >= ReductionPolicy.MIN_REDUCTION;
     boolean hasStaleGroups =
-        isReducing
+        reduction >= MIN_CLUSTER_ROW_COUNT
             && table.states.getGroupCount() > previousGroupCount
             && hasGroups(SMALL_TABLE_BATCH_COUNT)
             && isClustered(groups, batch);
     if (!isFull && !hasStaleGroups && table.states.tryReserve(context.getBatchRowCount())) {
       return;
     }
+    combinesRuns =
+        hasStaleGroups
+            && table.states.hasExactTags()
+            && countRuns(groups, batch)
+                <= MAX_RUNS_PER_GROUP * (table.states.getGroupCount() - previousGroupCount) + 1;
     table.endPartition();
     if (isFull ? reduction < MAX_PARTITIONED_REDUCTION : !isReducing) {
       hasHotKey = sample.hasHotKey();
@@ -129,6 +150,13 @@ final class PartialAggregation implements BatchSink {
 
   private boolean hasGroups(int batchCount) {
     return table.states.getGroupCount() >= batchCount * context.getBatchRowCount();
+  }
+
+  private static int countRuns(int[] groups, Batch batch) {
+    return (int)
+        IntStream.range(0, batch.rowCount())
+            .filter(row -> row == 0 || groups[row] != groups[row - 1])
+            .count();
   }
 
   private boolean isClustered(int[] groups, Batch batch) {

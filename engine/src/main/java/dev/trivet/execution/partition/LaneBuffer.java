@@ -51,7 +51,7 @@ final class LaneBuffer {
     if (builder.getRows().rowCount() > 0) {
       PartitionRun run = builder.buildRun();
       runs.add(run);
-      runBytes += run.getRetainedBytes();
+      runBytes += run.allocatedBytes();
     }
   }
 
@@ -63,16 +63,16 @@ final class LaneBuffer {
 
   /** Returns the memory of the rows, including that of the next run. */
   long getRequiredBytes() {
-    return runBytes + 2 * builder.getRetainedBytes();
+    return runBytes + builder.getRetainedBytes() + builder.getNextRunBytes();
   }
 
   /** Moves all rows to {@code sink}, and releases their memory. Rows of a key keep their order. */
   void drainRows(BatchSink sink) {
     RunReader reader = new RunReader(layout, context, sink);
     for (PartitionRun run; (run = runs.poll()) != null; ) {
-      runBytes -= run.getRetainedBytes();
+      runBytes -= run.allocatedBytes();
       memory.resize(Math.min(memory.getBytes(), runBytes));
-      reader.readRows(run.rows(), 0, run.rows().rowCount());
+      reader.readRows(run.rows(), run.starts()[0], run.rows().rowCount());
     }
     memory.close();
     Batch lastRows = builder.getRows();

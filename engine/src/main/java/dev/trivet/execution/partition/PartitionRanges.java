@@ -30,8 +30,8 @@ final class PartitionRanges {
     splitCount = (int) Math.min(Math.ceilDiv(targetCount, PARTITION_COUNT), PARTITION_COUNT);
     rowBytes =
         Math.ceilDiv(
-            runs.stream().mapToLong(PartitionRun::getRetainedBytes).sum(),
-            Math.max(1, runs.stream().mapToLong(run -> run.rows().rowCount()).sum()));
+            runs.stream().mapToLong(PartitionRun::allocatedBytes).sum(),
+            Math.max(1, runs.stream().mapToLong(run -> run.getRowCount()).sum()));
   }
 
   /** Passes ranges to {@code reader} until none is left. */

@@ -48,6 +48,7 @@ final class PartitionReader {
         readRange(runs, partition, PARTITION_COUNT);
         return;
       }
+      builder.discardRuns();
       List<PartitionRun> sortedRuns = new ArrayList<>();
       for (PartitionRun run : runs) {
         if (builder.isFull()) {

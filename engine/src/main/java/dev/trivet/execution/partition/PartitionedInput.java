@@ -24,7 +24,7 @@ public final class PartitionedInput {
   public static final long HOLDS_ALL_ROWS = 0;
 
   /** With more rows for each group, a hash table's lookups rarely insert, and cost as little. */
-  private static final int MAX_ROWS_PER_GROUP = 24;
+  public static final int MAX_ROWS_PER_GROUP = 24;
 
   private final RowLayout layout;
   private final int[] keyIndexes;

@@ -1,6 +1,5 @@
 package dev.trivet.execution.aggregation;
 
-import java.util.Collections;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import dev.trivet.plan.SortKey;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -164,7 +164,10 @@ class AggregationOperatorTest {
     List<Column> input = List.of(wide);
     PlanNode.Aggregate node =
         new PlanNode.Aggregate(
-            OperatorDriver.createInput(input), List.of(), List.of(createCall("sum", null, wide)), false);
+            OperatorDriver.createInput(input),
+            List.of(),
+            List.of(createCall("sum", null, wide)),
+            false);
 
     assertThat(
             aggregate(

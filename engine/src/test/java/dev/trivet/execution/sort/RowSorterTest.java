@@ -1,24 +1,24 @@
 package dev.trivet.execution.sort;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.trivet.columnar.Vector;
-import dev.trivet.columnar.LongVector;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Interval;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RowSorterTest {
   /** A prime, so that multiplying by {@link #STRIDE} permutes the ranks. */

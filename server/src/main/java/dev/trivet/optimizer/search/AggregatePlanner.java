@@ -2,6 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.execution.aggregation.ReductionPolicy;
 import dev.trivet.execution.aggregation.SplitAggregates;
+import dev.trivet.execution.partition.PartitionedInput;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.cost.CpuCosts;
 import dev.trivet.optimizer.cost.Tasks;
@@ -27,6 +28,12 @@ final class AggregatePlanner {
 
   /** A partial aggregate with more of the memory may leave too little for the final one. */
   private static final double MAX_PARTIAL_MEMORY_FRACTION = 0.25;
+
+  /** A lane's table stays in the processor's caches with this many groups. */
+  private static final double MAX_CACHED_GROUP_COUNT = 1 << 16;
+
+  /** A larger table is partitioned, which costs about as much as the cache misses of this one. */
+  private static final double MAX_TABLE_BYTES = 4 << 20;
 
   private final CostModel model;
   private final Aggregate aggregate;
@@ -102,7 +109,8 @@ final class AggregatePlanner {
         aggregate.keys().isEmpty()
             || hasComputedKey()
             || hasHotGroup(candidate)
-            || outputSize.rowCount() <= MAX_PARTIAL_OUTPUT_FRACTION * candidate.size().rowCount();
+            || outputSize.rowCount()
+                <= getMaxLocalGroupFraction(candidate) * candidate.size().rowCount();
     if (split == null || model.getLaneCount() == 1 || !mayReduce) {
       return addFinalStep(candidate, /* isPartial= */ false);
     }
@@ -114,6 +122,14 @@ final class AggregatePlanner {
     return addFinalStep(
         addPartialTables(candidate, split.partialCalls(), laneGroupCount, candidate.distribution()),
         /* isPartial= */ true);
+  }
+
+  /** Many groups in no stored order are partitioned by either step, so one step suffices. */
+  private double getMaxLocalGroupFraction(Candidate candidate) {
+    return candidate.distribution().bucketLocal()
+            || outputSize.rowCount() <= MAX_CACHED_GROUP_COUNT * candidate.getTasks().taskCount()
+        ? MAX_PARTIAL_OUTPUT_FRACTION
+        : 1.0 / PartitionedInput.MAX_ROWS_PER_GROUP;
   }
 
   private void addExchanged(Candidate candidate, List<List<Column>> keyLists, boolean isPartial) {
@@ -262,10 +278,15 @@ final class AggregatePlanner {
 
   private double getAggregationNanos(
       RowSize rows, RowSize groups, int tableCount, List<AggregateCall> calls) {
-    double tableBytes = groups.getTableBytes() / tableCount;
+    double tableBytes = Math.min(MAX_TABLE_BYTES, groups.getTableBytes() / tableCount);
+    // Each call's states are an array of their own, about half as large as the table's slots.
+    double cacheMissNanos =
+        CpuCosts.getLookupNanos(rows.rowCount(), 0, tableBytes)
+            - CpuCosts.getLookupNanos(rows.rowCount(), 0, 0);
     return CpuCosts.getLookupNanos(rows.rowCount(), aggregate.keys().size(), tableBytes)
         + CpuCosts.getExpressionNanos(rows.rowCount(), calls.size())
-        + rows.rowCount() * WideKeys.getLookupNanos(aggregate.keys())
+        + cacheMissNanos * calls.size() / 2
+        + rows.rowCount() * WideKeys.getLookupNanos(aggregate.keys(), input)
         + CpuCosts.getBuildNanos(groups, tableBytes);
   }
 }

@@ -2,6 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.kernel.DecimalWords;
+import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
@@ -23,9 +24,13 @@ final class WideKeys {
 
   private WideKeys() {}
 
-  /** Returns the further CPU time that the wide ones of {@code keys} cost each lookup. */
-  static double getLookupNanos(List<Column> keys) {
-    return LOOKUP_NANOS * (double) keys.stream().filter(WideKeys::isWide).count();
+  /** Returns the further CPU time that the unpacked ones of {@code keys} cost each lookup. */
+  static double getLookupNanos(List<Column> keys, Estimate input) {
+    return LOOKUP_NANOS
+        * (double)
+            keys.stream()
+                .filter(key -> isWide(key) || input.getSize(List.of(key)).stringBytes() > 0)
+                .count();
   }
 
   /** Returns a plan with the outputs of {@code aggregate}, or null if it has no wide key. */
