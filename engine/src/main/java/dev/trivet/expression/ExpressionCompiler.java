@@ -245,11 +245,13 @@ public final class ExpressionCompiler {
     return expression.type().isLong()
         && switch (expression) {
           case Column _, Constant _ -> true;
-          case Call call ->
-              call.type().kind() == Kind.DECIMAL
-                  && ArithmeticResolver.findKernelOperator(call) instanceof LongOperator operator
-                  && operator.isRingOperator()
-                  && call.arguments().stream().allMatch(ExpressionCompiler::isInfallibleKernel);
+          case Call call -> {
+            LongOperator operator = ArithmeticResolver.findKernelOperator(call);
+            yield call.type().kind() == Kind.DECIMAL
+                && operator != null
+                && operator.isRingOperator()
+                && call.arguments().stream().allMatch(ExpressionCompiler::isInfallibleKernel);
+          }
           default -> false;
         };
   }
