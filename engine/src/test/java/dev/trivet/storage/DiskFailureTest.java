@@ -312,7 +312,9 @@ class DiskFailureTest {
         checksumPosition, Checksums.compute(bytes, directory, checksumPosition - directory));
     Files.write(path, bytes);
     assertThatThrownBy(() -> cluster.restartNode("a"))
-        .hasMessageContainingAll(path.getFileName().toString(), "has format version 4");
+        .hasMessageContainingAll(
+            path.getFileName().toString(),
+            "has format version " + (SectionDirectory.FORMAT_VERSION + 1));
   }
 
   /** Damages one replica anywhere, with a bias toward the directory and the trailer. */

@@ -34,6 +34,8 @@ class OldFormatRecoveryTest {
       "format-1/worker-1/disk-0/loads/544-1799341458695011-0of1.data";
   private static final String FORMAT_2_FILE =
       "format-4/worker-0/disk-0/loads/4911234898712480850-1799412499867029-0of2.data";
+  private static final String FORMAT_3_FILE =
+      "format-5/worker-1/disk-0/loads/7952540562334494671-1799482730881020-0of1.data";
 
   /** The trailer and several records of the directory. */
   private static final int SUFFIX_BYTES = 60;
@@ -61,6 +63,14 @@ class OldFormatRecoveryTest {
       Files.write(path, bytes);
       assertThat(recoverLastSection()).isEmpty();
     }
+  }
+
+  @Test
+  void theBackupOfAFormat3FileIsFound() throws IOException {
+    copyFile(FORMAT_3_FILE);
+    truncateFile();
+    assertThat(recoverLastSection().orElseThrow().chunkOffsets())
+        .isDeepEqualTo(sections.getLast().chunkOffsets());
   }
 
   @Test

@@ -3,8 +3,8 @@ package dev.trivet.columnar.encoding;
 import dev.trivet.columnar.LongVector;
 import java.util.Arrays;
 
-/** Decodes what {@link BinEncoder} wrote, into reused arrays. A NULL row's value is 0. */
-final class BinDecoder {
+/** Decodes what {@link BinEncoder} wrote. */
+final class BinDecoder implements ValueDecoder {
   private static final int GROUP_SIZE = 4;
 
   /** Up to this mean width of the offsets, nearly every group fits one load. */
@@ -32,7 +32,14 @@ final class BinDecoder {
   private int symbolCount;
   private int maxWidth;
 
-  void readModel(ByteInput input, boolean hasNulls) {
+  /** Returns what {@link BinEncoder#writeList} wrote, valid until the next call. */
+  long[] readList(ByteInput input, int count) {
+    readModel(input, /* hasNulls= */ false);
+    return readValues(input, PageRows.ofAll(count)).values();
+  }
+
+  @Override
+  public void readModel(ByteInput input, boolean hasNulls) {
     binCount = input.readVarInt();
     symbolCount = binCount + (hasNulls ? 1 : 0);
     if (binMinimums.length <= binCount) {
@@ -66,12 +73,13 @@ final class BinDecoder {
     }
   }
 
-  boolean isConstant() {
+  @Override
+  public boolean isConstant() {
     return symbolCount == 1 && maxWidth == 0;
   }
 
-  /** Returns the values of {@code rows}, valid until the next call. */
-  LongVector readValues(ByteInput input, PageRows rows) {
+  @Override
+  public LongVector readValues(ByteInput input, PageRows rows) {
     int count = rows.rowCount();
     if (values.length < count) {
       values = new long[count];

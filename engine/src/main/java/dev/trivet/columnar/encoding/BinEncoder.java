@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Model: the bins, then the symbol weights if there are several symbols. A range of values: the
  * entropy-coded symbols if there are several, then the offsets.
  */
-final class BinEncoder {
+final class BinEncoder implements ValueEncoder {
   private final long[] values;
   private final short[] symbols;
   private final long[] binMinimums;
@@ -20,24 +20,24 @@ final class BinEncoder {
   private final @Nullable SymbolWeights weights;
   private final @Nullable SymbolEncoder symbolEncoder;
 
-  /** Selects the model of the first {@code count} values. Overwrites those at NULL rows. */
-  BinEncoder(long[] values, boolean @Nullable [] nulls, int count, RadixSorter sorter) {
-    this.values = values;
-    SortedValues sorted = new SortedValues(values, nulls, count, sorter);
-    BinSelector bins = sorted.selectBins();
+  /** Overwrites the values of NULL rows. */
+  BinEncoder(PagedLongs input, SortedValues sorted, BinSelector bins) {
+    values = input.values();
+    boolean[] nulls = input.nulls();
+    int count = input.getRowCount();
     binCount = bins.getBinCount();
-    hasNulls = sorter.getCount() < count;
+    hasNulls = sorted.getValueCount() < count;
     int[] symbolCounts = new int[binCount + (hasNulls ? 1 : 0)];
     binMinimums = new long[symbolCounts.length];
     binWidths = new int[symbolCounts.length];
-    symbols = sorted.assignSymbols(bins);
+    symbols = sorted.assignSymbols(bins.listStarts());
     for (int bin = 0; bin < binCount; bin++) {
       binMinimums[bin] = bins.getMinimum(bin);
       binWidths[bin] = bins.getWidth(bin);
       symbolCounts[bin] = bins.getStart(bin + 1) - bins.getStart(bin);
     }
     if (nulls != null && hasNulls) {
-      symbolCounts[binCount] = count - sorter.getCount();
+      symbolCounts[binCount] = count - sorted.getValueCount();
       assignNullSymbol(nulls);
     }
     maxWidth = Arrays.stream(binWidths).max().orElseThrow();
@@ -45,11 +45,22 @@ final class BinEncoder {
     symbolEncoder = weights == null ? null : new SymbolEncoder(weights);
   }
 
-  boolean hasNulls() {
+  /** Writes the first {@code count} values with a model of their own. */
+  static void writeList(long[] values, int count, ByteOutput output) {
+    SortedValues sorted = new SortedValues(values, null, count, new RadixSorter());
+    BinEncoder encoder =
+        new BinEncoder(PagedLongs.of(values, null, count, count), sorted, sorted.selectBins());
+    encoder.writeModel(output);
+    encoder.writeValues(0, count, output);
+  }
+
+  @Override
+  public boolean hasNulls() {
     return hasNulls;
   }
 
-  void writeModel(ByteOutput output) {
+  @Override
+  public void writeModel(ByteOutput output) {
     output.writeVarLong(binCount);
     output.writeSignedVarLong(binMinimums[0]);
     for (int bin = 0; bin < binCount; bin++) {
@@ -64,7 +75,8 @@ final class BinEncoder {
     }
   }
 
-  void writeValues(int start, int end, ByteOutput output) {
+  @Override
+  public void writeValues(int start, int end, ByteOutput output) {
     if (symbolEncoder != null) {
       symbolEncoder.encode(symbols, start, end, output);
     }

@@ -79,6 +79,13 @@ final class BinSelector {
     return bin == binCount ? count : binStarts[bin];
   }
 
+  /** Returns {@link #getStart} of each bin, and then the value count. */
+  int[] listStarts() {
+    int[] starts = Arrays.copyOf(binStarts, binCount + 1);
+    starts[binCount] = count;
+    return starts;
+  }
+
   long getMinimum(int bin) {
     return getValue(binStarts[bin]);
   }

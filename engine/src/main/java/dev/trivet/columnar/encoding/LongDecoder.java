@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 final class LongDecoder {
   private static final Transform[] TRANSFORMS = Transform.values();
 
-  private final BinDecoder lengthDecoder = new BinDecoder();
-  private final BinDecoder residualDecoder = new BinDecoder();
+  private ValueDecoder lengthDecoder = new BinDecoder();
+  private ValueDecoder residualDecoder = new BinDecoder();
   private final RunExpander runExpander = new RunExpander();
   private Transform transform = Transform.NONE;
   private long divisor;
@@ -20,8 +20,11 @@ final class LongDecoder {
     divisor = (flags & LongEncoder.HAS_DIVISOR) == 0 ? 1 : input.readVarLong();
     hasRuns = (flags & LongEncoder.HAS_RUNS) != 0;
     if (hasRuns) {
+      lengthDecoder = selectDecoder(lengthDecoder, (flags & LongEncoder.HAS_RANKED_LENGTHS) != 0);
       lengthDecoder.readModel(input, false);
     }
+    residualDecoder =
+        selectDecoder(residualDecoder, (flags & LongEncoder.HAS_RANKED_RESIDUALS) != 0);
     residualDecoder.readModel(input, (flags & LongEncoder.HAS_NULLS) != 0);
   }
 
@@ -48,6 +51,14 @@ final class LongDecoder {
   /** Returns a positive divisor of all values of the chunk. */
   long getDivisor() {
     return divisor;
+  }
+
+  /** Reuses {@code previous} and its arrays if it has the required type. */
+  private static ValueDecoder selectDecoder(ValueDecoder previous, boolean isRanked) {
+    if (isRanked) {
+      return previous instanceof RankDecoder ? previous : new RankDecoder();
+    }
+    return previous instanceof BinDecoder ? previous : new BinDecoder();
   }
 
   private LongVector readValues(ByteInput input, PageRows rows) {

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a column of longs as one model and independently decodable pages: common divisor, then
- * runs if they are long, then a {@link Transform}, then bins.
+ * runs if they are long, then a {@link Transform}, then bins or ranks.
  *
  * <p>Model: flags, the divisor if flagged, the model of the run lengths if flagged, and the model
  * of the residuals. Page: the run count and lengths if flagged, the transform's base, the
@@ -16,10 +16,14 @@ final class LongEncoder {
   static final int HAS_DIVISOR = 8;
   static final int HAS_RUNS = 16;
 
+  // From data format 4.
+  static final int HAS_RANKED_RESIDUALS = 32;
+  static final int HAS_RANKED_LENGTHS = 64;
+
   private final long divisor;
   private final Cascade cascade;
-  private final @Nullable BinEncoder lengthEncoder;
-  private final BinEncoder residualEncoder;
+  private final @Nullable ValueEncoder lengthEncoder;
+  private final ValueEncoder residualEncoder;
 
   /** Selects the model of {@code rows}, and overwrites their values. */
   LongEncoder(PagedLongs rows, RadixSorter sorter) {
@@ -30,8 +34,11 @@ final class LongEncoder {
       cascade.transform().apply(input, page, cascade.pageBases()[page]);
     }
     long[] lengths = cascade.runLengths();
-    lengthEncoder = lengths == null ? null : new BinEncoder(lengths, null, lengths.length, sorter);
-    residualEncoder = new BinEncoder(input.values(), input.nulls(), input.getRowCount(), sorter);
+    lengthEncoder =
+        lengths == null
+            ? null
+            : ValueEncoder.select(new PagedLongs(lengths, null, input.pageStarts()), sorter);
+    residualEncoder = ValueEncoder.select(input, sorter);
   }
 
   void writeModel(ByteOutput output) {
@@ -39,7 +46,9 @@ final class LongEncoder {
         cascade.transform().ordinal()
             | (residualEncoder.hasNulls() ? HAS_NULLS : 0)
             | (divisor > 1 ? HAS_DIVISOR : 0)
-            | (lengthEncoder != null ? HAS_RUNS : 0));
+            | (lengthEncoder != null ? HAS_RUNS : 0)
+            | (residualEncoder instanceof RankEncoder ? HAS_RANKED_RESIDUALS : 0)
+            | (lengthEncoder instanceof RankEncoder ? HAS_RANKED_LENGTHS : 0));
     if (divisor > 1) {
       output.writeVarLong(divisor);
     }

@@ -36,20 +36,55 @@ final class SortedValues {
     return new BinSelector(values, sorter.getOrder(), sorter.getCount());
   }
 
-  /** Returns the bin of each non-NULL row. */
-  short[] assignSymbols(BinSelector bins) {
+  /** Returns the count of the non-NULL rows. */
+  int getValueCount() {
+    return sorter.getCount();
+  }
+
+  /**
+   * Returns the value at a sorted position. Like the next two methods, it needs {@link #selectBins}
+   * first.
+   */
+  long getValue(int position) {
+    return values[sorter.getOrder()[position]];
+  }
+
+  /**
+   * Returns the first sorted position of each distinct value and then the value count, or null if
+   * there are more than {@code maxCount} distinct values.
+   */
+  int @Nullable [] findDistinctStarts(int maxCount) {
+    int[] order = sorter.getOrder();
+    int valueCount = getValueCount();
+    int[] starts = new int[maxCount + 1];
+    int count = 1;
+    for (int position = 1; position < valueCount && count <= maxCount; position++) {
+      if (values[order[position]] != values[order[position - 1]]) {
+        starts[count++] = position;
+      }
+    }
+    if (count > maxCount) {
+      return null;
+    }
+    starts[count] = valueCount;
+    return Arrays.copyOf(starts, count + 1);
+  }
+
+  /**
+   * Returns for each non-NULL row the index of the last of {@code starts} up to its sorted
+   * position.
+   */
+  short[] assignSymbols(int[] starts) {
     short[] symbols = new short[rowCount];
     if (tableLength == 0) {
       int[] order = sorter.getOrder();
-      for (int bin = 0; bin < bins.getBinCount(); bin++) {
-        for (int position = bins.getStart(bin), end = bins.getStart(bin + 1);
-            position < end;
-            position++) {
-          symbols[order[position]] = (short) bin;
+      for (int symbol = 0; symbol + 1 < starts.length; symbol++) {
+        for (int position = starts[symbol]; position < starts[symbol + 1]; position++) {
+          symbols[order[position]] = (short) symbol;
         }
       }
     } else {
-      lookUpSymbols(createSymbolTable(bins), symbols);
+      lookUpSymbols(createSymbolTable(starts), symbols);
     }
     return symbols;
   }
@@ -68,13 +103,13 @@ final class SortedValues {
     }
   }
 
-  private short[] createSymbolTable(BinSelector bins) {
+  private short[] createSymbolTable(int[] starts) {
     // A power of two, so that a mask keeps the arbitrary value of a NULL row within the table.
     short[] table = new short[Integer.highestOneBit(tableLength) * 2];
     int end = tableLength;
-    for (int bin = bins.getBinCount() - 1; bin > 0; bin--) {
-      int start = (int) (bins.getMinimum(bin) - minimum);
-      Arrays.fill(table, start, end, (short) bin);
+    for (int symbol = starts.length - 2; symbol > 0; symbol--) {
+      int start = (int) (getValue(starts[symbol]) - minimum);
+      Arrays.fill(table, start, end, (short) symbol);
       end = start;
     }
     return table;

@@ -28,12 +28,13 @@ import java.util.zip.CRC32C;
  * entry has the section's index and the offset of each chunk. Entries are read one at a time, so
  * their total size has no limit. From version 3, the directory starts with the id of the load, and
  * the file has all three parts twice. The first set is the backup for {@code DirectoryRecovery}.
+ * Version 4 only adds an encoding of chunks.
  *
  * <p>The trailer keeps its layout in every version: the directory's length, the format version, the
  * key hash version, a checksum of those three and the directory, and a magic number.
  */
 public final class SectionDirectory {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
   public static final int TRAILER_BYTES = 5 * Integer.BYTES;
   public static final int UNCHECKED_BYTES = 2 * Integer.BYTES;
   public static final int MAGIC = 0x54565254; // "TRVT"

@@ -38,10 +38,21 @@ public record DirectoryRecovery(StripedFile file, IoAccount account) {
         .findLastMatch(
             TRAILER_BYTES,
             (data, index, offset) ->
-                SectionDirectory.isTrailer(data, index, SectionDirectory.FORMAT_VERSION)
+                isTrailerWithBackup(data, index)
                     ? readBackup(bucket, offset + TRAILER_BYTES)
                     : Optional.empty())
         .flatMap(sections -> sections.stream().findFirst());
+  }
+
+  private static boolean isTrailerWithBackup(byte[] data, int index) {
+    for (int version = CORRECTED_FORMAT_VERSION + 1;
+        version <= SectionDirectory.FORMAT_VERSION;
+        version++) {
+      if (SectionDirectory.isTrailer(data, index, version)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Optional<List<Section>> readBackup(int bucket, long end) {

@@ -51,6 +51,59 @@ class ChunkCodecTest {
     checkRoundTrip(new LongVector(values, null), values.length, new ChunkDecoder(true));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "3, 0, 0",
+    "4, 10, 0",
+    "5, 0, 60",
+    "40, 3, 0",
+    "700, 0, 0",
+    "64, 70, 0",
+    "4096, 0, 70",
+    "2500, 0, 0"
+  })
+  void skewedValuesRoundTripAsRanks(int distinctCount, int nullPercent, int modePercent) {
+    int rowCount = 150_000 + random.nextInt(PAGE_ROW_COUNT);
+    long[] values = new long[rowCount];
+    boolean[] nulls = new boolean[rowCount];
+    for (int row = 0; row < rowCount; row++) {
+      long zipfRank = (long) (6 * Math.pow(1 + distinctCount / 6.0, random.nextDouble())) - 6;
+      // Beside a dominant value, ranks replace only bins that have offsets, as uniform values do.
+      long value = nullPercent + modePercent > 60 ? random.nextInt(distinctCount) : zipfRank * 1_000_003 % distinctCount;
+      // Overflows, so that the values include both ends of the range.
+      values[row] = Long.MAX_VALUE + (random.nextInt(100) < modePercent ? 0 : value);
+      nulls[row] = random.nextInt(100) < nullPercent;
+    }
+    ByteOutput output = new ByteOutput();
+    encoder.encodeLongs(new LongVector(values.clone(), nulls), rowCount, output);
+    assertThat(output.getData()[0] & LongEncoder.HAS_RANKED_RESIDUALS).isNotZero();
+    checkRoundTrip(new LongVector(values, nulls), rowCount, new ChunkDecoder(true));
+  }
+
+  @Test
+  void randomDistributionsOfRunsRoundTripThroughOneDecoder() {
+    ChunkDecoder decoder = new ChunkDecoder(true);
+    for (int trial = 0; trial < TRIAL_COUNT / 6; trial++) {
+      int rowCount = 4000 + random.nextInt(1 << random.nextInt(8, 18));
+      int distinctCount = 1 + random.nextInt(1 << random.nextInt(15));
+      int maxRunLength = random.nextInt(3) == 0 ? 20 : 1;
+      double nullFraction = random.nextBoolean() ? 0 : random.nextDouble();
+      double exponent = random.nextDouble(1, 12);
+      long[] values = new long[rowCount];
+      boolean[] nulls = new boolean[rowCount];
+      for (int start = 0, end; start < rowCount; start = end) {
+        end = Math.min(rowCount, start + (int) Math.pow(maxRunLength, random.nextDouble()));
+        Arrays.fill(
+            values,
+            start,
+            end,
+            (long) (distinctCount * Math.pow(random.nextDouble(), exponent)) - 9);
+        Arrays.fill(nulls, start, end, random.nextDouble() < nullFraction);
+      }
+      checkRoundTrip(new LongVector(values, nulls), rowCount, decoder);
+    }
+  }
+
   @Test
   void sizesApproachTheEntropy() {
     long[] runValues = random.longs(100_000, 0, 1 << 20).toArray();
