@@ -24,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -47,6 +48,9 @@ public final class Disk {
   private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(10);
   private static final String NO_SPACE_MESSAGE = "No space left on device";
 
+  /** Freeing the blocks of a larger file would stall a virtual thread's carrier. */
+  private static final long MIN_SLOW_DELETION_BYTES = 16 << 20;
+
   interface SystemCall<T, E extends Exception> {
     T run() throws E;
   }
@@ -62,6 +66,7 @@ public final class Disk {
   private final DiskMeter meter = new DiskMeter(DiskMeter::readFetchedBytes);
   private final DiskQueue queue;
   private final ExecutorService syncExecutor = createExecutor("disk-sync", SYNC_THREAD_COUNT);
+  private final ExecutorService deletionExecutor = createExecutor("disk-delete", 1);
   private final UnsyncedWrites unsyncedWrites = new UnsyncedWrites();
   private final Set<RunningOperation> runningOperations = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastOperationId = new AtomicLong();
@@ -171,7 +176,14 @@ public final class Disk {
   /** Deletes a file if it exists. Handles that are open can still read it. */
   public void delete(String name) {
     rootCheck.run();
-    runOperation("delete", name, () -> Files.deleteIfExists(resolve(name)));
+    Path path = resolve(name);
+    long fileBytes = trackOperation(0, path.toFile()::length);
+    Runnable deletion = () -> runOperation("delete", name, () -> Files.deleteIfExists(path));
+    if (fileBytes < MIN_SLOW_DELETION_BYTES) {
+      deletion.run();
+    } else {
+      awaitUninterruptibly(CompletableFuture.runAsync(deletion, deletionExecutor));
+    }
     unsyncedWrites.onDelete(resolve(name));
   }
 
@@ -445,6 +457,15 @@ public final class Disk {
   private void checkDevice() throws IOException {
     if (fault == DiskFault.FAILED) {
       throw new IOException("Input/output error (injected)");
+    }
+  }
+
+  /** A canceled query deletes its files on an interrupted thread. */
+  private static void awaitUninterruptibly(CompletableFuture<Void> future) {
+    try {
+      future.join();
+    } catch (CompletionException e) {
+      throw TrivetException.from(Objects.requireNonNull(e.getCause()));
     }
   }
 

@@ -18,7 +18,8 @@ final class DiskMeter {
   private static final double MIN_FETCHED_SAMPLE_SECONDS = 2;
 
   /**
-   * That also moves waits between transfers, so a fitted seek must stay near the calibrated one.
+   * That also moves waits between transfers, so a fitted seek must stay near the calibrated one,
+   * unless the fetched bytes do not explain the sample's time.
    */
   private static final double MAX_FETCHED_SEEK_FACTOR = 3;
 
@@ -123,11 +124,12 @@ final class DiskMeter {
       DiskRates fitted = sample.fitRates(rates);
       // The seeks of a disk that has slowed as a whole may follow its transfers.
       double slowdown = calibratedRates.bytesPerSecond() / fitted.bytesPerSecond();
+      double maxSeekSeconds =
+          Math.max(
+              calibratedRates.seekSeconds() * Math.max(MAX_FETCHED_SEEK_FACTOR, slowdown),
+              sample.computeSeekSeconds((double) fetchedBytes, calibratedRates.bytesPerSecond()));
       double fittedSeekSeconds =
-          Math.clamp(
-              fitted.seekSeconds(),
-              calibratedRates.seekSeconds(),
-              calibratedRates.seekSeconds() * Math.max(MAX_FETCHED_SEEK_FACTOR, slowdown));
+          Math.clamp(fitted.seekSeconds(), calibratedRates.seekSeconds(), maxSeekSeconds);
       DiskRates fallback = slowdown > MAX_FETCHED_SEEK_FACTOR ? fitted : rates;
       addRates(sample.deriveRates((double) fetchedBytes, fittedSeekSeconds, fallback));
     }

@@ -61,6 +61,14 @@ final class TransferSample {
     return deriveRates(bytes, seekSeconds, previous);
   }
 
+  /**
+   * Returns the time of a seek if the device has moved {@code deviceBytes} at {@code
+   * bytesPerSecond}.
+   */
+  double computeSeekSeconds(double deviceBytes, double bytesPerSecond) {
+    return seekCount == 0 ? 0 : (seconds - deviceBytes / bytesPerSecond) / seekCount;
+  }
+
   /** Returns the rates if the time beside the seeks has moved {@code deviceBytes}. */
   DiskRates deriveRates(double deviceBytes, double seekSeconds, DiskRates previous) {
     double transferSeconds = seconds - seekCount * seekSeconds;

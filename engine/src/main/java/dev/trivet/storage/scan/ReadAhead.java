@@ -23,6 +23,12 @@ final class ReadAhead {
   /** A scan of less than this fraction of a run delays no other, so its reads are served first. */
   private static final double SHORT_SCAN_RUN_FRACTION = 1.0 / 8;
 
+  /**
+   * The length of a run on each disk if seeks seem free. If that is wrong, these runs have several
+   * transfers, from which the disk's meter can tell the seek time from the rate.
+   */
+  private static final double MIN_RUN_BUDGET_FRACTION = 1.0 / 64;
+
   private final ScanResources resources;
   private final int readOrder;
   private final IoAccount account;
@@ -53,7 +59,11 @@ final class ReadAhead {
     }
     // Each disk sees only its stripes of a gap or a run.
     maxGapBytes = rates.getSeekBytes() * disks.size();
-    efficientRunBytes = (long) rates.getRequestBytes() * disks.size();
+    efficientRunBytes =
+        Math.max(
+                rates.getRequestBytes(),
+                (long) (MIN_RUN_BUDGET_FRACTION * resources.buffers().getBudgetBytes()))
+            * disks.size();
   }
 
   /** Adds the next row groups. No run extends beyond them. */

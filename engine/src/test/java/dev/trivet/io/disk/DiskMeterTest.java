@@ -42,6 +42,15 @@ class DiskMeterTest {
   }
 
   @Test
+  void correctsASeekTimeThatCalibrationHasUnderestimated() {
+    for (double calibratedSeconds : new double[] {0, ROTATING.seekSeconds() / 50}) {
+      meter.setRates(new DiskRates(ROTATING.bytesPerSecond(), calibratedSeconds));
+      addTransfers(ROTATING, 6, true);
+      assertRates(ROTATING);
+    }
+  }
+
+  @Test
   void pageCacheHitsChangeTheSpeedupAndNotTheRates() {
     meter.setRates(ROTATING);
     addTransfers(new DiskRates(4e9, 0), Integer.MAX_VALUE, false);

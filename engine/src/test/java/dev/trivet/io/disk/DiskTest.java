@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.IoAccount;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +15,22 @@ import org.junit.jupiter.api.io.TempDir;
 class DiskTest {
   private final IoAccount account = new IoAccount();
   @TempDir private Path directory;
+
+  @Test
+  void aPlatformThreadDeletesALargeFileAlsoForAnInterruptedCaller(@TempDir Path diskRoot)
+      throws IOException {
+    Disk largeDisk = new Disk(diskRoot);
+    try (var sparseFile = new RandomAccessFile(diskRoot.resolve("large").toFile(), "rw")) {
+      sparseFile.setLength(64 << 20);
+    }
+    Thread.currentThread().interrupt();
+    largeDisk.delete("large");
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(largeDisk.exists("large")).isFalse();
+    assertThat(Thread.getAllStackTraces().keySet())
+        .extracting(Thread::getName)
+        .contains("disk-delete");
+  }
 
   @Test
   void anInterruptedReadLeavesTheFileOpen() {
