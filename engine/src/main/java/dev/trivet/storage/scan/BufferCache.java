@@ -43,9 +43,9 @@ public final class BufferCache {
 
   private static final Comparator<Chunk> EVICTION_ORDER =
       (left, right) ->
-          left.useCount == right.useCount
+          left.orderedUseCount == right.orderedUseCount
               ? Long.compare(left.sequenceNumber, right.sequenceNumber)
-              : Integer.compare(left.useCount, right.useCount);
+              : Integer.compare(left.orderedUseCount, right.orderedUseCount);
 
   // Both include a PackedChunk without pages.
   private static final int CHUNK_OVERHEAD_BYTES = 256;
@@ -59,6 +59,10 @@ public final class BufferCache {
   private static final class Chunk {
     final long sequenceNumber;
     int useCount;
+
+    /** An earlier {@link #useCount} by which the sets are ordered, so that a hit changes no set. */
+    int orderedUseCount;
+
     @Nullable ChunkBlocks blocks;
     long bytes;
     @Nullable PackedChunk packed;
@@ -195,15 +199,7 @@ public final class BufferCache {
   }
 
   private void countUse(Chunk chunk) {
-    boolean isResident = residentChunks.remove(chunk);
-    boolean isPacked = packedChunks.remove(chunk);
     chunk.useCount++;
-    if (isPacked) {
-      packedChunks.add(chunk);
-    }
-    if (isResident) {
-      residentChunks.add(chunk);
-    }
     if (++totalUseCount > (long) USES_PER_HALVING * chunks.size()) {
       halveUseCounts();
     }
@@ -214,7 +210,13 @@ public final class BufferCache {
     List<Chunk> packed = List.copyOf(packedChunks);
     residentChunks.clear();
     packedChunks.clear();
-    chunks.values().forEach(chunk -> chunk.useCount /= 2);
+    chunks
+        .values()
+        .forEach(
+            chunk -> {
+              chunk.useCount /= 2;
+              chunk.orderedUseCount = chunk.useCount;
+            });
     chunks.values().removeIf(chunk -> chunk.useCount == 0 && chunk.blocks == null);
     totalUseCount = chunks.values().stream().mapToLong(chunk -> chunk.useCount).sum();
     residentChunks.addAll(residents);
@@ -248,8 +250,31 @@ public final class BufferCache {
     var _ = resizeReservation.test(usedBytes); // Shrinking cannot fail.
   }
 
-  private static boolean hasEvictable(NavigableSet<Chunk> candidates, int maxUseCount) {
-    return !candidates.isEmpty() && candidates.first().useCount <= maxUseCount;
+  /**
+   * Returns whether the least used candidate has at most {@code maxUseCount}, and if so makes it
+   * the first.
+   */
+  private boolean hasEvictable(NavigableSet<Chunk> candidates, int maxUseCount) {
+    while (!candidates.isEmpty() && candidates.first().orderedUseCount <= maxUseCount) {
+      Chunk first = candidates.first();
+      if (first.orderedUseCount == first.useCount) {
+        return true;
+      }
+      updateOrder(first);
+    }
+    return false;
+  }
+
+  private void updateOrder(Chunk chunk) {
+    boolean isResident = residentChunks.remove(chunk);
+    boolean isPacked = packedChunks.remove(chunk);
+    chunk.orderedUseCount = chunk.useCount;
+    if (isPacked) {
+      packedChunks.add(chunk);
+    }
+    if (isResident) {
+      residentChunks.add(chunk);
+    }
   }
 
   private void dropPackedPages(Chunk chunk) {

@@ -37,11 +37,10 @@ final class RowGroupPlanner {
     cache = request.usesCache() ? resources.cache() : null;
     sections = new ScanSections(request, resources.store(), resources.replicas());
     filters = new FilterChain(request, request.filters());
-    IntStream.concat(
-            Arrays.stream(request.outputIndexes()),
-            request.filters().stream()
-                .flatMapToInt(filter -> Arrays.stream(filter.getColumnIndexes())))
-        .forEach(index -> usedColumns.set(request.columnIndexes()[index]));
+    addUsedColumns(request.outputIndexes());
+    for (ScanFilter filter : request.filters()) {
+      addUsedColumns(filter.getColumnIndexes());
+    }
   }
 
   /**
@@ -88,6 +87,12 @@ final class RowGroupPlanner {
 
   void revertCounters() {
     countRows(-plannedRowCount, -selectedRowCount);
+  }
+
+  private void addUsedColumns(int[] indexes) {
+    for (int index : indexes) {
+      usedColumns.set(request.columnIndexes()[index]);
+    }
   }
 
   private void countRows(long plannedCount, long selectedCount) {
@@ -146,14 +151,15 @@ final class RowGroupPlanner {
       blocks[index + 1] = pages[index] + 1;
     }
     List<SliceRead> slices = new ArrayList<>();
-    for (int column : findColumns(rowGroup)) {
+    BitSet columns = findColumns(rowGroup);
+    for (int column = columns.nextSetBit(0); column >= 0; column = columns.nextSetBit(column + 1)) {
       slices.add(new SliceRead(section, new Slice(rowGroup.index, column, blocks), cache));
     }
     return new RowGroupRead(section.location().bucket(), rowGroup, pages, slices);
   }
 
   /** Returns the stored indexes of the used columns and of those that they refer to. */
-  private int[] findColumns(RowGroupView rowGroup) {
+  private BitSet findColumns(RowGroupView rowGroup) {
     BitSet columns = new BitSet();
     for (int column = usedColumns.nextSetBit(0);
         column >= 0;
@@ -168,6 +174,6 @@ final class RowGroupPlanner {
         columns.set(reference.column());
       }
     }
-    return columns.stream().toArray();
+    return columns;
   }
 }

@@ -44,7 +44,8 @@ final class ScanSections {
   ScanSections(ScanRequest request, SectionStore store, ReplicaReader replicas) {
     this.request = request;
     this.replicas = replicas;
-    int[] buckets = Arrays.stream(request.buckets()).sorted().toArray();
+    int[] buckets = request.buckets().clone();
+    Arrays.sort(buckets);
     String owner = "table \"" + request.table().tableName() + "\"";
     for (StoredLoad load : request.table().loads()) {
       for (int bucket : request.table().findStoredBuckets(load, buckets)) {

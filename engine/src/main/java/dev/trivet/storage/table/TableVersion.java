@@ -1,8 +1,8 @@
 package dev.trivet.storage.table;
 
 import dev.trivet.columnar.DataType;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * Everything that a scan of one table must read in one snapshot.
@@ -66,10 +66,13 @@ public record TableVersion(
       throw new IllegalStateException(
           "load %d cannot be read as %d buckets".formatted(load.loadId(), bucketCount));
     }
-    return IntStream.range(0, buckets.length * childCount)
-        .map(index -> buckets[index / childCount] * childCount + index % childCount)
-        .filter(load.buckets()::contains)
-        .toArray();
+    int[] storedBuckets = new int[buckets.length * childCount];
+    int count = 0;
+    for (int index = 0; index < storedBuckets.length; index++) {
+      storedBuckets[count] = buckets[index / childCount] * childCount + index % childCount;
+      count += load.buckets().contains(storedBuckets[count]) ? 1 : 0;
+    }
+    return Arrays.copyOf(storedBuckets, count);
   }
 
   /** Returns this table with only {@code load}, in that load's own buckets. */

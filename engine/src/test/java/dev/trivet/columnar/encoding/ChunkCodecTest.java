@@ -69,7 +69,10 @@ class ChunkCodecTest {
     for (int row = 0; row < rowCount; row++) {
       long zipfRank = (long) (6 * Math.pow(1 + distinctCount / 6.0, random.nextDouble())) - 6;
       // Beside a dominant value, ranks replace only bins that have offsets, as uniform values do.
-      long value = nullPercent + modePercent > 60 ? random.nextInt(distinctCount) : zipfRank * 1_000_003 % distinctCount;
+      long value =
+          nullPercent + modePercent > 60
+              ? random.nextInt(distinctCount)
+              : zipfRank * 1_000_003 % distinctCount;
       // Overflows, so that the values include both ends of the range.
       values[row] = Long.MAX_VALUE + (random.nextInt(100) < modePercent ? 0 : value);
       nulls[row] = random.nextInt(100) < nullPercent;
