@@ -17,6 +17,13 @@ public final class FlagSelector {
 
   private byte[] flags = new byte[0];
 
+  /** Sets the element of each NULL row to 0. */
+  public static void clearNullRows(boolean[] nulls, int rowCount, int[] values) {
+    for (int row = 0; row < rowCount; row++) {
+      values[row] &= (nulls[row] ? 1 : 0) - 1;
+    }
+  }
+
   /** Returns the array in which the caller must set {@code rowCount} flags to 0 or 1. */
   public byte[] getFlags(int rowCount) {
     if (flags.length < rowCount) {

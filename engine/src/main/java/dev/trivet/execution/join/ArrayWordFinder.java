@@ -1,5 +1,6 @@
 package dev.trivet.execution.join;
 
+import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
 import org.jspecify.annotations.Nullable;
@@ -54,13 +55,8 @@ final class ArrayWordFinder implements WordFinder {
     cells.computeAddresses(keys.values(), minimum, count, addresses);
     boolean[] nulls = keys.nulls();
     if (nulls != null) {
-      clearAddresses(nulls, count, addresses);
+      FlagSelector.clearNullRows(nulls, count, addresses);
     }
   }
 
-  private static void clearAddresses(boolean[] flags, int count, int[] addresses) {
-    for (int i = 0; i < count; i++) {
-      addresses[i] &= (flags[i] ? 1 : 0) - 1;
-    }
-  }
 }

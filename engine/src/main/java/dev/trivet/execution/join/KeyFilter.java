@@ -1,5 +1,6 @@
 package dev.trivet.execution.join;
 
+import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.FlagSelector;
@@ -114,7 +115,6 @@ public final class KeyFilter {
         return overlaps(pageMinimums, pageMaximums);
       }
 
-      // A NULL key has an arbitrary value, so its row may pass; the join drops it.
       @Override
       public int select(Batch columns, int[] selection) {
         long[] keys =
@@ -123,6 +123,12 @@ public final class KeyFilter {
                 : ((LongVector) columns.getColumn(0)).values();
         rehashIfShort(keys, columns.rowCount());
         keySet.testKeys(keys, columns.rowCount(), selection);
+        for (Vector column : columns.columns()) {
+          boolean[] nulls = column.nulls();
+          if (nulls != null) {
+            FlagSelector.clearNullRows(nulls, columns.rowCount(), selection);
+          }
+        }
         return selector.compactFlags(selection, columns.rowCount());
       }
 

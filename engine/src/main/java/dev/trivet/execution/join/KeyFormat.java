@@ -33,6 +33,9 @@ final class KeyFormat {
   /** Leaves a hash so wide that most tables have no collision. */
   private static final int MIN_LONG_HASH_BITS = 45;
 
+  /** A decrease of a key counts as this many changes. */
+  private static final int DESCENT_WEIGHT = 4;
+
   /** The build side's field of each key. */
   final List<Field> fields;
 
@@ -106,7 +109,7 @@ final class KeyFormat {
   /**
    * Returns {@link #exactKeys} from the least significant to the most. Those of {@link
    * TemporalKeys} come last, so that the probe moves through the table once. The first call decides
-   * the rest: a key that changes less often within {@code batch} comes later.
+   * the rest: a key that changes, and above all decreases, less often within {@code batch} comes later.
    */
   synchronized int[] orderExactKeys(Batch batch, int[] columnIndexes) {
     if (orderedExactKeys == null) {
@@ -133,7 +136,8 @@ final class KeyFormat {
     int count = 0;
     for (int row = 1; row < rowCount; row++) {
       boolean hasNull = values.isNull(row - 1) || values.isNull(row);
-      count += hasNull || Keys.compare(type, values, row - 1, values, row) == 0 ? 0 : 1;
+      int order = hasNull ? 0 : Keys.compare(type, values, row - 1, values, row);
+      count += order > 0 ? DESCENT_WEIGHT : -Integer.signum(order);
     }
     return count;
   }

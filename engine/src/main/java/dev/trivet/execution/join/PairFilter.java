@@ -25,6 +25,15 @@ final class PairFilter {
     return spec.hasCondition ? new PairFilter(spec, table) : null;
   }
 
+  /** Moves pair {@code source + selection[i]} to {@code target + i}, which must not follow it. */
+  static void movePairs(int[] selection, int count, int source, int target, int[] probeRows, int[] buildRows) {
+    for (int i = 0; i < count; i++) {
+      int index = source + selection[i];
+      probeRows[target + i] = probeRows[index];
+      buildRows[target + i] = buildRows[index];
+    }
+  }
+
   /** Moves the matching pairs to the front of both arrays, and returns their number. */
   int retainMatches(Batch probe, int[] probeRows, int[] buildRows, int count, boolean isIdentity) {
     if (selection.length < count) {
@@ -39,10 +48,7 @@ final class PairFilter {
         /* mayBeMissing= */ false,
         (pairs, start) -> {
           int selectedCount = filter.select(pairs, selection);
-          for (int i = 0; i < selectedCount; i++) {
-            probeRows[matchCount + i] = probeRows[start + selection[i]];
-            buildRows[matchCount + i] = buildRows[start + selection[i]];
-          }
+          movePairs(selection, selectedCount, start, matchCount, probeRows, buildRows);
           matchCount += selectedCount;
         });
     return matchCount;

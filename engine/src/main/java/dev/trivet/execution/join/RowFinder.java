@@ -57,7 +57,7 @@ final class RowFinder {
 
   private void lookUpCodes(long[] codes, int count, boolean findsFirstMatch) {
     directory.findRanges(codes, count, starts, ends, sharedIndexes, scratch);
-    if (!table.directory.isDirect()) {
+    if (findsFirstMatch && !table.directory.isDirect()) {
       readFirstWords(starts, count);
       clearMismatches(scratch, table.codeMask, codes, count, starts, ends);
     }
@@ -176,10 +176,6 @@ final class RowFinder {
         !findsFirstMatch || table.directory.hasEntryPerCode()
             ? 0
             : selectNonEmptyRanges(sharedStarts, sharedEnds, count, pending);
-    if (!findsFirstMatch) {
-      readFirstWords(
-          sharedStarts, count); // The caller's loop would not overlap these cache misses.
-    }
     while (pendingCount > 0) {
       pendingCount = skipMismatches(pendingCount);
     }

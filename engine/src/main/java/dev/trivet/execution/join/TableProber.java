@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins probe batches with one {@link JoinTable}, by the rules of the join type. */
 final class TableProber {
+  /**
+   * Among fewer match flags, a needless store would take the cache line from the other lanes. Among
+   * more, the test that avoids it is mispredicted too often.
+   */
+  private static final int MAX_CONTENDED_FLAG_COUNT = 1 << 14;
+
   private final JoinType type;
   private final JoinTable table;
   private final OperatorContext context;
@@ -34,6 +40,7 @@ final class TableProber {
   private final int[] keyIndexes;
   private final @Nullable EntryMatcher entryMatcher;
   private final RowFinder finder;
+  private final PairEnumerator enumerator;
   private final @Nullable IndexProber indexProber;
   private int[] probeRows = new int[0];
   private int[] buildRows = new int[0];
@@ -54,6 +61,7 @@ final class TableProber {
     this.downstream = downstream;
     output = (pairs, _) -> downstream.accept(pairs);
     finder = new RowFinder(table);
+    enumerator = new PairEnumerator(table, finder);
     filter = PairFilter.create(spec, table);
     comparator = spec.stringKeys.isEmpty() ? null : new KeyComparator(spec, table);
     trustsCodes = comparator == null && filter == null;
@@ -97,8 +105,8 @@ final class TableProber {
     long[] codes = findRanges(batch);
     if (table.summary.hasUniqueCodes() || (needsOneMatch && trustsCodes)) {
       joinFirstPairs(batch, comparator);
-    } else if (emitsPairs && table.directory.hasEntryPerCode()) {
-      enumerateRanges(batch);
+    } else if (emitsPairs) {
+      enumerateAllPairs(batch, codes);
       emitProbeRows(batch);
     } else {
       enumeratePairs(batch, codes);
@@ -158,16 +166,17 @@ final class TableProber {
     int end = (int) (buildMatches.length * (lane + 1L) / laneCount);
     int capacity = context.getBatchRowCount();
     reserveRows(capacity);
-    int count = 0;
-    for (int row = (int) ((long) buildMatches.length * lane / laneCount); row < end; row++) {
-      if (buildMatches[row] == (type == JoinType.RIGHT_SEMI)) {
-        buildRows[count++] = row;
+    int inversion = type == JoinType.RIGHT_SEMI ? 0 : 1;
+    int[] rows = buildRows;
+    boolean[] flags = buildMatches;
+    for (int row = (int) ((long) flags.length * lane / laneCount); row < end; ) {
+      int count = 0;
+      for (; row < end && count < capacity; row++) {
+        rows[count] = row;
+        count += (flags[row] ? 1 : 0) ^ inversion;
       }
-      if (count == capacity || (count > 0 && row == end - 1)) {
-        context.checkpoint();
-        projector.projectBuildRows(buildRows, count, output);
-        count = 0;
-      }
+      context.checkpoint();
+      projector.projectBuildRows(rows, count, output);
     }
   }
 
@@ -203,36 +212,13 @@ final class TableProber {
             }));
   }
 
-  /** Like {@link #enumeratePairs}, for ranges whose rows all have the probe row's code. */
-  private void enumerateRanges(Batch batch) {
-    int[] starts = finder.getStarts();
-    int[] ends = finder.getEnds();
+  /** Like {@link #enumeratePairs}, for a join that needs every match. */
+  private void enumerateAllPairs(Batch batch, long[] codes) {
     int capacity = context.getBatchRowCount();
-    reserveRows(capacity);
-    int count = 0;
-    for (int row = 0; row < batch.rowCount(); row++) {
-      for (int start = starts[row], length; start < ends[row]; start += length) {
-        length = Math.min(ends[row] - start, capacity - count);
-        fillPairs(row, start, count, count + length, probeRows, buildRows);
-        count += length;
-        if (count == capacity) {
-          context.checkpoint();
-          emitCandidates(batch, count);
-          count = 0;
-          if (!downstream.needsInput()) {
-            return;
-          }
-        }
-      }
-    }
-    emitCandidates(batch, count);
-  }
-
-  private static void fillPairs(
-      int probeRow, int firstBuildRow, int start, int end, int[] probeRows, int[] buildRows) {
-    for (int i = start; i < end; i++) {
-      probeRows[i] = probeRow;
-      buildRows[i] = i + (firstBuildRow - start);
+    reserveRows(capacity + PairEnumerator.UNROLLED_PAIR_COUNT);
+    for (int row = 0; row < batch.rowCount() && downstream.needsInput(); row = enumerator.getNextRow()) {
+      context.checkpoint();
+      emitCandidates(batch, enumerator.listPairs(codes, row, batch.rowCount(), capacity, probeRows, buildRows));
     }
   }
 
@@ -333,13 +319,24 @@ final class TableProber {
       }
       matches[probeRows[i]] = buildRows[i];
     }
-    for (int i = 0; buildMatches.length > 0 && i < count; i++) {
-      // A needless store would take the cache line from the other lanes.
-      if (!buildMatches[buildRows[i]]) {
-        buildMatches[buildRows[i]] = true;
-      }
+    if (buildMatches.length > 0) {
+      flagBuildRows(buildRows, count, buildMatches);
     }
     return count;
+  }
+
+  private static void flagBuildRows(int[] rows, int count, boolean[] flags) {
+    if (flags.length > MAX_CONTENDED_FLAG_COUNT) {
+      for (int i = 0; i < count; i++) {
+        flags[rows[i]] = true;
+      }
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      if (!flags[rows[i]]) {
+        flags[rows[i]] = true;
+      }
+    }
   }
 
   private void emitPairs(Batch batch, int count, boolean isIdentity) {
