@@ -223,8 +223,10 @@ public sealed interface PlanNode {
    * Runs its input once for each of the task's buckets, with scans restricted to that bucket, so
    * that co-located joins and aggregates hold one bucket at a time. The only exchanges below it are
    * the right inputs of replicated joins, which are built once and from all buckets.
+   *
+   * @param groupSize the most buckets that one run takes together
    */
-  record PerBucket(PlanNode input) implements Unary {}
+  record PerBucket(PlanNode input, int groupSize) implements Unary {}
 
   /** Moves rows between tasks. {@code id} is unique among the query's joins and exchanges. */
   record Exchange(int id, PlanNode input, Routing routing) implements Unary {}

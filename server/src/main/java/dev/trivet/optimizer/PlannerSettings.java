@@ -137,6 +137,8 @@ public record PlannerSettings(
     BUSHY_JOINS,
     /** Indexing a build side by the inequalities and disjunctions of the join condition. */
     JOIN_INDEXES,
+    /** Running a co-located join or aggregate for several small buckets together. */
+    BUCKET_GROUPS,
     /** Indexing a lookup join's rows directly by their dense keys. */
     ARRAY_TABLES,
     /** Storing a lookup join's rows in few bytes, without the key bits that locate them. */

@@ -40,6 +40,20 @@ class DistributionTest {
   }
 
   @Test
+  void groupsBucketsWhileTheirTablesAndScansAreSmall() {
+    int unfilteredSize = getGroupSize(KEYED, BASKET_JOIN);
+    String filtered = BASKET_JOIN + " WHERE baskets.store_id = 3";
+    assertThat(unfilteredSize).isBetween(2, 6);
+    assertThat(getGroupSize(KEYED, filtered)).isBetween(unfilteredSize + 1, 10);
+    assertThat(getGroupSize(KEYED.withSetting("disabled_optimizations", "bucket_groups"), filtered))
+        .isEqualTo(1);
+  }
+
+  private static int getGroupSize(TestPlanner planner, String sql) {
+    return findNodes(planner.plan(sql), PerBucket.class).getFirst().groupSize();
+  }
+
+  @Test
   void joinsLastOnAComputedKeyThatTheSampleShowsToBeConstant() {
     OptimizedPlan plan =
         KEYED.plan(

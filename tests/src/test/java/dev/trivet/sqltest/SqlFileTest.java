@@ -43,7 +43,8 @@ final class SqlFileTest {
           new PlanShape("balanced", "auto", "on", 0, 1, "remote_lookups"),
           new PlanShape("right_deep", "auto", "off", 1, 3, "remote_lookups, checkpoints"),
           new PlanShape(
-              "balanced", "auto", "on", 0, 4, "partition_reuse, range_filters, deferred_joins"),
+                  "balanced", "auto", "on", 0, 4, "partition_reuse, range_filters, deferred_joins")
+              .withDisabled("bucket_groups"),
           new PlanShape("left_deep", "auto", "off", 1, 2, "join_indexes"),
           new PlanShape(
               "left_deep",
@@ -54,7 +55,8 @@ final class SqlFileTest {
               "checkpoints, range_filters, join_indexes, early_projections"),
           new PlanShape("right_deep", "auto", "on", 1, 1),
           new PlanShape("balanced", "auto", "on", 0, 6, "replication, table_copies"),
-          new PlanShape("right_deep", "repartition", "off", 0, 8192).withDisabled("array_tables"),
+          new PlanShape("right_deep", "repartition", "off", 0, 8192)
+              .withDisabled("array_tables, bucket_groups"),
           new PlanShape(
               "segmented_by_memory",
               "auto",

@@ -51,6 +51,7 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
         switch (Math.floorMod(settings.hashCode(), 7)) {
           case 0, 1 -> "SET trivet.disabled_optimizations = 'array_tables'";
           case 2 -> "SET trivet.disabled_optimizations = 'array_tables, compact_tables'";
+          case 3, 4 -> "SET trivet.disabled_optimizations = 'bucket_groups'";
           default -> "RESET trivet.disabled_optimizations";
         };
     if (settings.hashCode() % 3 == 0) {

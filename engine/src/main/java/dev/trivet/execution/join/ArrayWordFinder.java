@@ -1,7 +1,7 @@
 package dev.trivet.execution.join;
 
-import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.LongVector;
 import org.jspecify.annotations.Nullable;
 
@@ -58,5 +58,4 @@ final class ArrayWordFinder implements WordFinder {
       FlagSelector.clearNullRows(nulls, count, addresses);
     }
   }
-
 }

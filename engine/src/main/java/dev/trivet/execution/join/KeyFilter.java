@@ -1,11 +1,11 @@
 package dev.trivet.execution.join;
 
-import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.Vector;
 import dev.trivet.execution.LaneTeam;
 import dev.trivet.storage.scan.ScanFilter;
 import java.util.Arrays;
@@ -100,8 +100,11 @@ public final class KeyFilter {
     return Arrays.stream(buckets).filter(bucket -> hasKey[bucket]).toArray();
   }
 
-  /** Returns a filter for one scan, whose key columns are at {@code columnIndexes}. */
-  public ScanFilter bind(List<DataType> types, int[] columnIndexes) {
+  /**
+   * Returns a filter for one scan, whose key columns are at {@code columnIndexes}. If they are the
+   * distribution key, a page is read only for the listed keys of its own bucket.
+   */
+  public ScanFilter bind(List<DataType> types, int[] columnIndexes, boolean isDistributionKey) {
     KeyHasher hasher = createHasher(types);
     FlagSelector selector = new FlagSelector();
     return new ScanFilter() {
@@ -113,6 +116,14 @@ public final class KeyFilter {
       @Override
       public boolean mayMatch(long[] pageMinimums, long[] pageMaximums) {
         return overlaps(pageMinimums, pageMaximums);
+      }
+
+      @Override
+      public boolean mayMatchInBucket(
+          int bucket, int bucketCount, long[] pageMinimums, long[] pageMaximums) {
+        return overlaps(pageMinimums, pageMaximums)
+            && (!isDistributionKey
+                || mayHaveKey(bucket, bucketCount, pageMinimums[0], pageMaximums[0]));
       }
 
       @Override
@@ -167,6 +178,22 @@ public final class KeyFilter {
 
   private static long[] hashValues(KeyHasher hasher, long[] values, int count) {
     return hasher.hash(new Batch(count, new LongVector(values, null)));
+  }
+
+  /** Returns false if the keys are listed, and none within the bounds belongs in {@code bucket}. */
+  private boolean mayHaveKey(int bucket, int bucketCount, long minimum, long maximum) {
+    if (sortedValues == null || listedHashes == null) {
+      return true;
+    }
+    int found = Arrays.binarySearch(sortedValues, minimum);
+    for (int i = found < 0 ? -found - 1 : found;
+        i < sortedValues.length && sortedValues[i] <= maximum;
+        i++) {
+      if (KeyHasher.getBucket(listedHashes[i], bucketCount) == bucket) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean overlaps(long[] pageMinimums, long[] pageMaximums) {

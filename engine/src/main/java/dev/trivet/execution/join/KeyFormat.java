@@ -109,7 +109,8 @@ final class KeyFormat {
   /**
    * Returns {@link #exactKeys} from the least significant to the most. Those of {@link
    * TemporalKeys} come last, so that the probe moves through the table once. The first call decides
-   * the rest: a key that changes, and above all decreases, less often within {@code batch} comes later.
+   * the rest: a key that changes, and above all decreases, less often within {@code batch} comes
+   * later.
    */
   synchronized int[] orderExactKeys(Batch batch, int[] columnIndexes) {
     if (orderedExactKeys == null) {

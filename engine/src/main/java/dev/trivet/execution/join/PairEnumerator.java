@@ -3,8 +3,8 @@ package dev.trivet.execution.join;
 import dev.trivet.columnar.FlagSelector;
 
 /**
- * Lists all pairs with equal codes in the ranges of a {@link RowFinder}, for one thread. Most ranges
- * are short, so no branch depends on their lengths or on a comparison.
+ * Lists all pairs with equal codes in the ranges of a {@link RowFinder}, for one thread. Most
+ * ranges are short, so no branch depends on their lengths or on a comparison.
  */
 final class PairEnumerator {
   /** This many pairs are written for each range, and the surplus ones are overwritten. */

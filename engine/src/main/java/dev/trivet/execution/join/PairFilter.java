@@ -26,7 +26,8 @@ final class PairFilter {
   }
 
   /** Moves pair {@code source + selection[i]} to {@code target + i}, which must not follow it. */
-  static void movePairs(int[] selection, int count, int source, int target, int[] probeRows, int[] buildRows) {
+  static void movePairs(
+      int[] selection, int count, int source, int target, int[] probeRows, int[] buildRows) {
     for (int i = 0; i < count; i++) {
       int index = source + selection[i];
       probeRows[target + i] = probeRows[index];

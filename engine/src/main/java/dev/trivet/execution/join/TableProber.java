@@ -216,9 +216,13 @@ final class TableProber {
   private void enumerateAllPairs(Batch batch, long[] codes) {
     int capacity = context.getBatchRowCount();
     reserveRows(capacity + PairEnumerator.UNROLLED_PAIR_COUNT);
-    for (int row = 0; row < batch.rowCount() && downstream.needsInput(); row = enumerator.getNextRow()) {
+    for (int row = 0;
+        row < batch.rowCount() && downstream.needsInput();
+        row = enumerator.getNextRow()) {
       context.checkpoint();
-      emitCandidates(batch, enumerator.listPairs(codes, row, batch.rowCount(), capacity, probeRows, buildRows));
+      emitCandidates(
+          batch,
+          enumerator.listPairs(codes, row, batch.rowCount(), capacity, probeRows, buildRows));
     }
   }
 

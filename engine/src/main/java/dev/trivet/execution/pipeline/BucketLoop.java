@@ -8,13 +8,17 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
 import dev.trivet.plan.PlanNode.Scan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Runs the input of a {@link PerBucket} node for each bucket of a task or range, on all lanes. */
+/**
+ * Runs the input of a {@link PerBucket} node for each group of buckets of a task or range, on all
+ * lanes.
+ */
 final class BucketLoop implements Pipeline {
 
   private final FragmentExecutor executor;
@@ -31,8 +35,12 @@ final class BucketLoop implements Pipeline {
     this.outerScope = outerScope;
     ranges = outerScope.getRanges();
     startReplicatedBuilds(input);
-    for (int bucket : outerScope.buckets) {
-      Scope scope = outerScope.enterBucket(bucket);
+    int[] buckets = outerScope.buckets;
+    int groupCount = Math.ceilDiv(buckets.length, node.groupSize());
+    for (int group = 0; group < groupCount; group++) {
+      int start = buckets.length * group / groupCount;
+      int end = buckets.length * (group + 1) / groupCount;
+      Scope scope = outerScope.enterBuckets(Arrays.copyOfRange(buckets, start, end));
       registerScans(input, scope);
       waitingScopes.add(scope);
     }
@@ -60,7 +68,7 @@ final class BucketLoop implements Pipeline {
   }
 
   private void runBucket(Scope scope, List<BatchSink> sinks) {
-    if (startedCount.incrementAndGet() == outerScope.buckets.length) {
+    if (startedCount.addAndGet(scope.buckets.length) == outerScope.buckets.length) {
       ranges.startNextScan(outerScope.rangeIndex);
     }
     executor.prepare(input, scope).run(sinks);

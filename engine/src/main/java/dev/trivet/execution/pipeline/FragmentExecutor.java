@@ -176,6 +176,7 @@ public final class FragmentExecutor {
     return getProfiler(node)
         .profilePipeline(
             scope.getRangeCount(),
+            scope.getInstanceCount(),
             () ->
                 filterOutput(
                     node,

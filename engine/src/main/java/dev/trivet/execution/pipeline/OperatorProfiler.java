@@ -45,10 +45,15 @@ final class OperatorProfiler {
    * are charged to this node, and the calls of its sinks to the meter of whoever runs it.
    */
   Pipeline profilePipeline(int rangeCount, Supplier<Pipeline> factory) {
+    return profilePipeline(rangeCount, 1, factory);
+  }
+
+  /** The same for a pipeline that stands for {@code instanceCount} buckets. */
+  Pipeline profilePipeline(int rangeCount, int instanceCount, Supplier<Pipeline> factory) {
     Pipeline pipeline = meter.callTask(factory);
     return sinks -> {
       WorkMeter consumer = WorkMeter.getCurrent();
-      meter.runTask(() -> pipeline.run(wrapOutputs(sinks, consumer, rangeCount)));
+      meter.runTask(() -> pipeline.run(wrapOutputs(sinks, consumer, rangeCount, instanceCount)));
     };
   }
 
@@ -65,9 +70,9 @@ final class OperatorProfiler {
    * Records that all lanes of a task, range or bucket have delivered all rows. A task has finished
    * once its {@code rangeCount} ranges have.
    */
-  void finishInstance(int rangeCount) {
+  void finishInstance(int rangeCount, int instanceCount) {
     if (rangeFinishCount.incrementAndGet() % rangeCount == 0) {
-      finishCount.incrementAndGet();
+      finishCount.addAndGet(instanceCount);
     }
   }
 
@@ -96,7 +101,8 @@ final class OperatorProfiler {
     };
   }
 
-  private List<BatchSink> wrapOutputs(List<BatchSink> sinks, WorkMeter consumer, int rangeCount) {
+  private List<BatchSink> wrapOutputs(
+      List<BatchSink> sinks, WorkMeter consumer, int rangeCount, int instanceCount) {
     AtomicInteger openCount = new AtomicInteger(sinks.size());
     return LaneSinks.wrapEach(
         sinks,
@@ -115,7 +121,7 @@ final class OperatorProfiler {
                 finishNanos = System.nanoTime() - startNanos;
                 // A node that its consumer stopped has more rows than were counted.
                 if (downstream.needsInput() && openCount.decrementAndGet() == 0) {
-                  finishInstance(rangeCount);
+                  finishInstance(rangeCount, instanceCount);
                 }
                 consumer.runTask(downstream::finish);
               }

@@ -32,10 +32,25 @@ final class PendingKeyFilter implements ScanFilter {
 
   @Override
   public boolean mayMatch(long[] minimums, long[] maximums) {
+    ScanFilter bound = tryBindFilter();
+    return bound == null || bound.mayMatch(minimums, maximums);
+  }
+
+  @Override
+  public boolean mayMatchInBucket(int bucket, int bucketCount, long[] minimums, long[] maximums) {
+    ScanFilter bound = tryBindFilter();
+    return bound == null || bound.mayMatchInBucket(bucket, bucketCount, minimums, maximums);
+  }
+
+  private @Nullable ScanFilter tryBindFilter() {
     if (boundFilter == null && filter.isDone() && filter.join().isPresent()) {
-      boundFilter = filter.join().get().bind(Column.getTypes(target.columns()), columnIndexes);
+      boundFilter =
+          filter
+              .join()
+              .get()
+              .bind(Column.getTypes(target.columns()), columnIndexes, target.isDistributionKey());
     }
-    return boundFilter == null || boundFilter.mayMatch(minimums, maximums);
+    return boundFilter;
   }
 
   @Override

@@ -141,7 +141,11 @@ final class ScanPipeline implements Pipeline {
       if (!filter.isDone()) {
         filters.add(new PendingKeyFilter(filter, target, indexes));
       } else if (filter.join().isPresent()) {
-        filters.add(filter.join().get().bind(Column.getTypes(target.columns()), indexes));
+        filters.add(
+            filter
+                .join()
+                .get()
+                .bind(Column.getTypes(target.columns()), indexes, target.isDistributionKey()));
       }
     }
     return filters;

@@ -78,13 +78,18 @@ final class Scope {
     return new Scope(this, Level.RANGE, task, rangeBuckets, sequence, index);
   }
 
-  Scope enterBucket(int bucket) {
-    return new Scope(this, Level.BUCKET, task, new int[] {bucket}, null, 0);
+  Scope enterBuckets(int[] group) {
+    return new Scope(this, Level.BUCKET, task, group, null, 0);
   }
 
   /** Returns the sequence that this range is in. Any other scope is the only range of a new one. */
   RangeSequence getRanges() {
     return ranges == null ? new RangeSequence(1) : ranges;
+  }
+
+  /** Returns the instances of an operator that one run in this scope finishes. */
+  int getInstanceCount() {
+    return level == Level.BUCKET ? buckets.length : 1;
   }
 
   int getRangeCount() {

@@ -91,7 +91,11 @@ final class FilterChain {
         stage.minimums[i] = bounds.getMinimum(page);
         stage.maximums[i] = bounds.getMaximum(page);
       }
-      if (!stage.filter.mayMatch(stage.minimums, stage.maximums)) {
+      if (!stage.filter.mayMatchInBucket(
+          rowGroup.getSection().location().bucket(),
+          rowGroup.bucketCount,
+          stage.minimums,
+          stage.maximums)) {
         return false;
       }
     }

@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowGroupView {
   final RowGroupIndex index;
+
+  /** That of the section's load, which may exceed the scan's during a split. */
+  final int bucketCount;
+
   private final TableVersion table;
   private final ScanSections.ScanSection section;
   private final StoredColumns columns;
@@ -35,6 +39,7 @@ public final class RowGroupView {
     this.section = section;
     this.index = index;
     this.startWord = startWord;
+    bucketCount = table.getReplicaMap(section.load()).getBucketCount();
     columns = section.load().columns();
     tableColumnCount = table.types().size();
   }

@@ -15,6 +15,11 @@ public interface ScanFilter {
    */
   boolean mayMatch(long[] minimums, long[] maximums);
 
+  /** Like {@link #mayMatch}, for a page that is stored in {@code bucket} of {@code bucketCount}. */
+  default boolean mayMatchInBucket(int bucket, int bucketCount, long[] minimums, long[] maximums) {
+    return mayMatch(minimums, maximums);
+  }
+
   /**
    * Writes the passing rows to {@code selection} in ascending order and returns their count. The
    * columns of the batch follow {@link #getColumnIndexes}.

@@ -56,6 +56,38 @@ class KeyFilterTest {
     }
   }
 
+  @Test
+  void skipsPagesWhoseKeysBelongInOtherBuckets() {
+    long[] keys = {10, 10, 73, 74, 500};
+    Batch batch = createBatch(1, keys);
+    long[] hashes = KeyFilter.createHasher(getTypes(batch)).hash(batch);
+    ScanFilter filter = createFilter(batch);
+    ScanFilter otherColumnFilter = buildFilter(batch).bind(getTypes(batch), new int[] {0}, false);
+    for (int bucket = 0; bucket < 7; bucket++) {
+      for (long[] range : new long[][] {{10, 10}, {10, 73}, {11, 73}, {74, 499}, {0, 999}}) {
+        boolean expected = false;
+        for (int i = 0; i < keys.length; i++) {
+          expected |=
+              range[0] <= keys[i]
+                  && keys[i] <= range[1]
+                  && KeyHasher.getBucket(hashes[i], 7) == bucket;
+        }
+        long[] minimums = {range[0]};
+        long[] maximums = {range[1]};
+        assertThat(filter.mayMatchInBucket(bucket, 7, minimums, maximums)).isEqualTo(expected);
+        assertThat(otherColumnFilter.mayMatchInBucket(bucket, 7, minimums, maximums)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void dropsANullKeyWhoseStoredValueIsAKey() {
+    Batch rows = new Batch(2, new LongVector(new long[] {7, 7}, new boolean[] {true, false}));
+    int[] selection = new int[2];
+    assertThat(createFilter(createBatch(1, new long[] {7})).select(rows, selection)).isEqualTo(1);
+    assertThat(selection[0]).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 100", "1, 4000000000000", "2, 100"})
   void retainsExactlyTheBucketsOfFewKeys(int keyCount, long range) {
@@ -78,7 +110,7 @@ class KeyFilterTest {
     ScanFilter filter =
         buildFilter(laneKeys, Sizing.getMaxFilterKeyCount(480_000_000))
             .orElseThrow()
-            .bind(getTypes(laneKeys.getFirst()), IntStream.range(0, keyCount).toArray());
+            .bind(getTypes(laneKeys.getFirst()), IntStream.range(0, keyCount).toArray(), true);
     for (Batch keys : laneKeys) {
       assertThat(filter.select(keys, new int[keys.rowCount()])).isEqualTo(keys.rowCount());
     }
@@ -99,7 +131,8 @@ class KeyFilterTest {
     for (int rowCount : new int[] {1, 2, 3, 20, 5000}) {
       Batch keys = createBatch(keyCount, random.longs(rowCount, -range, range).toArray());
       KeyFilter received = receiveFilter(keys, sendKeys(keys, taskCount, rowCount)).orElseThrow();
-      ScanFilter filter = received.bind(getTypes(keys), IntStream.range(0, keyCount).toArray());
+      ScanFilter filter =
+          received.bind(getTypes(keys), IntStream.range(0, keyCount).toArray(), true);
       assertThat(filter.select(keys, new int[rowCount])).isEqualTo(rowCount);
       Batch others = createBatch(keyCount, random.longs(1000, -2 * range, 2 * range).toArray());
       assertThat(filter.select(others, new int[1000])).isLessThan(40);
@@ -167,7 +200,7 @@ class KeyFilterTest {
 
   private static ScanFilter createFilter(Batch keys) {
     return buildFilter(keys)
-        .bind(getTypes(keys), IntStream.range(0, keys.columns().length).toArray());
+        .bind(getTypes(keys), IntStream.range(0, keys.columns().length).toArray(), true);
   }
 
   private static KeyFilter buildFilter(Batch keys) {

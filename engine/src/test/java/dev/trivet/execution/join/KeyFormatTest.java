@@ -43,6 +43,25 @@ class KeyFormatTest {
   }
 
   @Test
+  void ascendingKeyBecomesMostSignificantAlthoughItChangesMost() {
+    List<Column> columns =
+        List.of(new Column(0, "order_id", DataType.BIGINT), new Column(1, "line", DataType.BIGINT));
+    KeyFormat format =
+        new KeyFormat(
+            columns.stream().map(column -> new JoinKey(column, column, false)).toList(),
+            Collections.nCopies(2, new Field(DataType.BIGINT, Domain.ofRange(false, 0, 9))),
+            new boolean[2],
+            KeyFormat.MAX_CODE_BITS);
+    Batch batch =
+        new Batch(
+            4,
+            new LongVector(new long[] {1, 3, 5, 8}, null),
+            new LongVector(new long[] {2, 1, 1, 3}, null));
+
+    assertThat(format.orderExactKeys(batch, new int[] {0, 1})).containsExactly(1, 0);
+  }
+
+  @Test
   void attributeOfADateBecomesMostSignificantAlthoughItChangesMost() {
     Column date = new Column(0, "date", DataType.DATE);
     Column store = new Column(1, "store", DataType.BIGINT);

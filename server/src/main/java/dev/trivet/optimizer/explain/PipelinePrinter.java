@@ -239,7 +239,9 @@ final class PipelinePrinter {
       case TopFilter top ->
           "Keep the first " + top.limit() + " by " + top.key().column().name() + ", with ties";
       case Exchange exchange -> describeRouting(exchange.routing());
-      case PerBucket _ -> "For each bucket";
+      case PerBucket loop ->
+          "For each bucket"
+              + (loop.groupSize() > 1 ? ", up to " + loop.groupSize() + " together" : "");
       case Union _, Shared _ -> node.getClass().getSimpleName();
     };
   }

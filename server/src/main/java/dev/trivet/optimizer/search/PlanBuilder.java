@@ -219,7 +219,8 @@ final class PlanBuilder {
             || (candidate.step() instanceof Step.HashJoin join && join.perBucket());
     if (perBucket && !position.insidePerBucket()) {
       return new PerBucket(
-          build(candidate, new Position(position.segment(), true, position.passFraction())));
+          build(candidate, new Position(position.segment(), true, position.passFraction())),
+          BucketGroups.chooseGroupSize(context, candidate));
     }
     return switch (candidate.step()) {
       case Step.Source source -> source.node();

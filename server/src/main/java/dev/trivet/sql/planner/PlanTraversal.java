@@ -60,7 +60,7 @@ public final class PlanTraversal {
       case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
       case TopFilter top -> new TopFilter(input, top.key(), top.limit());
       case Shared shared -> new Shared(shared.id(), input);
-      case PerBucket _ -> new PerBucket(input);
+      case PerBucket loop -> new PerBucket(input, loop.groupSize());
       case Exchange exchange -> new Exchange(exchange.id(), input, exchange.routing());
     };
   }
