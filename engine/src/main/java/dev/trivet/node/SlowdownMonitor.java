@@ -12,8 +12,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * Notices a change of a worker's slowed resources between heartbeats, which can be seconds apart.
  */
 final class SlowdownMonitor implements AutoCloseable {
-  private static final long MIN_SLEEP_MILLIS = 100;
-  private static final long MAX_SLEEP_MILLIS = 400;
+  private static final long MEAN_SLEEP_MILLIS = 1000;
+  private static final long MEAN_SLEEP_MILLIS_AFTER_SUSPENSION = 150;
   private static final Duration MIN_PROBE_INTERVAL = Duration.ofSeconds(5);
 
   private final RateService rates;
@@ -37,9 +37,11 @@ final class SlowdownMonitor implements AutoCloseable {
   }
 
   private void checkRates() {
+    long meanMillis =
+        suspensions.wasRecentlySuspended() ? MEAN_SLEEP_MILLIS_AFTER_SUSPENSION : MEAN_SLEEP_MILLIS;
     // A fixed duration could match the period of the suspensions, and never end during one.
     Duration duration =
-        Duration.ofMillis(ThreadLocalRandom.current().nextLong(MIN_SLEEP_MILLIS, MAX_SLEEP_MILLIS));
+        Duration.ofMillis(ThreadLocalRandom.current().nextLong(meanMillis / 2, 3 * meanMillis / 2));
     long deadlineNanos = clock.getNanoTime() + duration.toNanos();
     clock.sleep(duration);
     suspensions.recordTimer(clock.getNanoTime() - deadlineNanos);

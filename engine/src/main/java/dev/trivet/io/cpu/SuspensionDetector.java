@@ -42,6 +42,10 @@ public final class SuspensionDetector {
     }
   }
 
+  public boolean wasRecentlySuspended() {
+    return suspendedBits != 0;
+  }
+
   public boolean isOftenSuspended() {
     return Integer.bitCount(suspendedBits) >= MIN_SUSPENDED_COUNT;
   }
