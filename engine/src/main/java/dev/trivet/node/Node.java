@@ -124,7 +124,10 @@ public final class Node implements AutoCloseable {
   /** Returns the advertised address, with the port that was bound. */
   public NodeAddress getAddress() {
     return new NodeAddress(
-        config.getNodeId(), config.address().host(), transport.getAddress().getPort());
+        config.getNodeId(),
+        config.address().host(),
+        transport.getAddress().getPort(),
+        config.address().rack());
   }
 
   /** Has {@link #close} close {@code service}, before the services that were added earlier. */

@@ -115,16 +115,18 @@ public record NodeConfig(
   /** Reads a file. The node is a coordinator if {@code coordinators} lists its {@code node_id}. */
   public static NodeConfig read(Path file) {
     TomlTable table = TomlTable.read(file);
-    String nodeId = readNodeId(table);
+    String nodeId = readName(table, "node_id");
     List<NodeAddress> coordinators = readCoordinators(table);
     String listenHost = table.getString("listen_host", LOOPBACK);
     NodeAddress listedAddress =
         coordinators.stream().filter(peer -> peer.nodeId().equals(nodeId)).findAny().orElse(null);
+    NodeAddress address =
+        listedAddress != null ? listedAddress : readWorkerAddress(table, nodeId, listenHost);
     long defaultMemoryBytes = Runtime.getRuntime().maxMemory() / 2;
     int defaultLaneCount = Runtime.getRuntime().availableProcessors();
     NodeConfig config =
         new NodeConfig(
-            listedAddress != null ? listedAddress : readWorkerAddress(table, nodeId, listenHost),
+            address.withRack(table.hasKey("rack") ? readName(table, "rack") : null),
             listenHost,
             readDataDirectories(table),
             table.getPath("secret_file"),
@@ -168,12 +170,12 @@ public record NodeConfig(
     return Tls.load(table.getPath("certificate_file"), table.getPath("key_file"));
   }
 
-  private static String readNodeId(TomlTable table) {
-    String nodeId = table.getString("node_id");
-    if (!nodeId.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")) {
-      throw table.createError("node_id", "at most 63 letters, digits, '_', '.' or '-'");
+  private static String readName(TomlTable table, String key) {
+    String name = table.getString(key);
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,62}")) {
+      throw table.createError(key, "at most 63 letters, digits, '_', '.' or '-'");
     }
-    return nodeId;
+    return name;
   }
 
   private static List<NodeAddress> readCoordinators(TomlTable table) {
@@ -182,7 +184,7 @@ public record NodeConfig(
             .map(
                 peer ->
                     new NodeAddress(
-                        readNodeId(peer),
+                        readName(peer, "node_id"),
                         peer.getString("host", LOOPBACK),
                         (int) peer.getLong("port", 1, MAX_PORT)))
             .toList();

@@ -107,6 +107,13 @@ public final class NodeMessages {
   @MessageId("node.get_status")
   public record GetStatus() implements Request<ClusterStatus> {}
 
+  /** Asks a coordinator why the workers may not tolerate the loss of a rack. It needs no quorum. */
+  @MessageId("node.get_placement_warnings")
+  public record GetPlacementWarnings() implements Request<PlacementWarnings> {}
+
+  /** The reply to {@link GetPlacementWarnings}. */
+  public record PlacementWarnings(List<String> messages) {}
+
   /**
    * One coordinator's view.
    *
@@ -121,5 +128,6 @@ public final class NodeMessages {
       int sqlPort,
       Map<String, NodeState> workers,
       long declaredFailureCount,
-      long stallCount) {}
+      long stallCount,
+      @Nullable String rack) {}
 }

@@ -18,8 +18,8 @@ import java.util.stream.Stream;
  * loaded fast worker. Every fast worker thus gets the same number of slow partners, and can take an
  * equal part of their scan work.
  *
- * <p>With more than one host, a bucket's homes are always on different ones, even where that rules
- * out an even spread.
+ * <p>With more than one failure domain, a bucket's homes are always on different ones, even where
+ * that rules out an even spread.
  */
 final class HomeAssigner {
   private static final int BUCKETS_PER_WORKER = 8;
@@ -30,6 +30,7 @@ final class HomeAssigner {
   private final List<Node> nodes;
   private final int bucketCount;
   private final int maxDiskCount;
+  private final boolean hasSeveralDomains;
   private final boolean hasSeveralHosts;
   private final int[][] homes;
   private final int[] replicaCounts;
@@ -42,23 +43,30 @@ final class HomeAssigner {
     this.bucketCount = bucketCount;
     homes = new int[bucketCount][0];
     maxDiskCount = getMaxDiskCount(nodes);
-    hasSeveralHosts = hasSeveralHosts(nodes);
+    hasSeveralDomains = hasSeveralDomains(nodes);
+    hasSeveralHosts = nodes.stream().map(Node::host).distinct().count() > 1;
     replicaCounts = new int[nodes.size()];
     sharedCounts = new int[nodes.size()][nodes.size()];
   }
 
-  static boolean hasSeveralHosts(List<Node> nodes) {
-    return nodes.stream().anyMatch(node -> !node.host().equals(nodes.getFirst().host()));
+  static boolean hasSeveralDomains(List<Node> nodes) {
+    String firstDomain = nodes.getFirst().getFailureDomain();
+    return nodes.stream().anyMatch(node -> !node.getFailureDomain().equals(firstDomain));
   }
 
   static int getMaxDiskCount(List<Node> nodes) {
     return nodes.stream().mapToInt(Node::diskCount).max().orElseThrow();
   }
 
-  /** Returns 0 for a good pair, more for two slow workers, and most for workers of one host. */
+  /**
+   * Returns 0 for a good pair, and increasingly more for two slow workers, one host and one failure
+   * domain.
+   */
   static int getPairPenalty(Node first, Node second, int maxDiskCount) {
     boolean bothSlow = first.diskCount() < maxDiskCount && second.diskCount() < maxDiskCount;
-    return (first.host().equals(second.host()) ? 2 : 0) + (bothSlow ? 1 : 0);
+    return (first.getFailureDomain().equals(second.getFailureDomain()) ? 4 : 0)
+        + (first.host().equals(second.host()) ? 2 : 0)
+        + (bothSlow ? 1 : 0);
   }
 
   static List<List<String>> assignHomes(List<Node> nodes) {
@@ -95,16 +103,20 @@ final class HomeAssigner {
         changedBuckets.set(bucket);
       }
     }
-    if (separateHosts(changedBuckets) || evensOut) {
+    boolean hasSeparated = separateDomains(changedBuckets);
+    if (hasSeparated || evensOut) {
       balanceReplicas(changedBuckets);
+    }
+    if (hasSeparated) {
+      separateSlowWorkers(changedBuckets);
     }
     return Stream.of(homes)
         .map(pair -> List.of(nodeIds.get(pair[0]), nodeIds.get(pair[1])))
         .toList();
   }
 
-  /** Moves one home of each bucket whose homes share a host, and returns whether there was one. */
-  private boolean separateHosts(BitSet changedBuckets) {
+  /** Moves one home of each bucket whose homes may not pair, and returns whether there was one. */
+  private boolean separateDomains(BitSet changedBuckets) {
     boolean hasMoved = false;
     for (int bucket = 0; bucket < bucketCount; bucket++) {
       int[] pair = homes[bucket];
@@ -112,7 +124,8 @@ final class HomeAssigner {
         int kept = replicaCounts[pair[0]] <= replicaCounts[pair[1]] ? pair[0] : pair[1];
         int partner =
             chooseBest(
-                Comparator.<Integer, Boolean>comparing(node -> !mayPair(kept, node))
+                Comparator.<Integer, Boolean>comparing(node -> sharesDomain(kept, node))
+                    .thenComparing(node -> !mayPair(kept, node))
                     .thenComparing(getPartnerOrder(kept)));
         setHomes(bucket, kept, partner);
         changedBuckets.set(bucket);
@@ -122,13 +135,54 @@ final class HomeAssigner {
     return hasMoved;
   }
 
+  /** A host has workers of several racks only if a profile's racks are simulated. */
   private boolean mayPair(int first, int second) {
-    return hasSeveralHosts
-        ? !nodes.get(first).host().equals(nodes.get(second).host())
-        : first != second;
+    return !sharesDomain(first, second)
+        && !(hasSeveralHosts && nodes.get(first).host().equals(nodes.get(second).host()));
   }
 
-  /** Moves replicas to the workers with the fewest, for as long as the hosts permit a move. */
+  private boolean sharesDomain(int first, int second) {
+    return hasSeveralDomains
+        ? nodes.get(first).getFailureDomain().equals(nodes.get(second).getFailureDomain())
+        : first == second;
+  }
+
+  /**
+   * Swaps the second home of each changed bucket that has two slow workers with that of a bucket
+   * that has none. The second home of a changed bucket is its new one, so a swap of two adds no
+   * move.
+   */
+  private void separateSlowWorkers(BitSet changedBuckets) {
+    for (int bucket :
+        changedBuckets.stream().filter(index -> countSlowHomes(index) == 2).toArray()) {
+      int[] slowPair = homes[bucket];
+      IntStream.range(0, bucketCount)
+          .filter(other -> countSlowHomes(other) == 0)
+          .filter(
+              other ->
+                  mayPair(slowPair[0], homes[other][1]) && mayPair(homes[other][0], slowPair[1]))
+          .boxed()
+          .min(
+              Comparator.<Integer, Boolean>comparing(other -> !changedBuckets.get(other))
+                  .thenComparingInt(other -> sharedCounts[slowPair[0]][homes[other][1]]))
+          .ifPresent(
+              other -> {
+                setHomes(bucket, slowPair[0], homes[other][1]);
+                setHomes(other, homes[other][0], slowPair[1]);
+                changedBuckets.set(other);
+              });
+    }
+  }
+
+  private int countSlowHomes(int bucket) {
+    return (isSlow(homes[bucket][0]) ? 1 : 0) + (isSlow(homes[bucket][1]) ? 1 : 0);
+  }
+
+  private boolean isSlow(int node) {
+    return nodes.get(node).diskCount() < maxDiskCount;
+  }
+
+  /** Moves replicas to the workers with the fewest, for as long as the domains permit a move. */
   private void balanceReplicas(BitSet changedBuckets) {
     BitSet blockedNodes = new BitSet();
     boolean hasMoved = false;
@@ -209,8 +263,7 @@ final class HomeAssigner {
     int evenCount = 2 * bucketCount / nodes.size();
     return chooseBest(
         Comparator.<Integer, Boolean>comparing(
-                node ->
-                    nodes.get(node).diskCount() == maxDiskCount || replicaCounts[node] >= evenCount)
+                node -> !isSlow(node) || replicaCounts[node] >= evenCount)
             .thenComparingInt(node -> replicaCounts[node]));
   }
 

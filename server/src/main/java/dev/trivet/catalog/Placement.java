@@ -9,14 +9,20 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workers that should store each bucket, the same for every table. Repair moves the replicas of
  * each load toward it.
+ *
+ * <p>A bucket's replicas lie in different <em>failure domains</em>. These are the racks if every
+ * member has one and there are several, and otherwise the hosts.
  *
  * @param epoch increases with every change
  * @param nodes the members, in order of node id
@@ -34,16 +40,45 @@ public record Placement(
   /** With fewer buckets for each worker, whole buckets no longer divide the work evenly. */
   private static final int MIN_BUCKETS_PER_WORKER = 4;
 
+  /** With two racks, each must suffice as a witness while the other is down. */
+  private static final int MIN_WITNESS_RACK_COUNT = 3;
+
   private static final Comparator<Node> NODE_ORDER = Comparator.comparing(Node::nodeId);
 
-  /** What placement knows about a worker. */
-  public record Node(String nodeId, String host, int diskCount) {}
+  /**
+   * What placement knows about a worker.
+   *
+   * @param rack in a member, null unless the failure domains are racks
+   */
+  public record Node(String nodeId, String host, int diskCount, @Nullable String rack) {
+    public Node(String nodeId, String host, int diskCount) {
+      this(nodeId, host, diskCount, null);
+    }
+
+    public Node withRack(@Nullable String newRack) {
+      return new Node(nodeId, host, diskCount, newRack);
+    }
+
+    public String getFailureDomain() {
+      return rack == null ? host : rack;
+    }
+  }
 
   /** Places buckets on {@code nodes}. The result depends only on the set of nodes. */
   public static Placement create(List<Node> nodes) {
-    List<Node> sorted = nodes.stream().sorted(NODE_ORDER).toList();
+    List<Node> sorted = normalizeNodes(nodes);
     List<List<String>> homes = HomeAssigner.assignHomes(sorted);
     return new Placement(1, KeyHasher.VERSION, sorted, homes, List.of(), homes);
+  }
+
+  /** Sorts {@code nodes}, and removes their racks unless those can be the failure domains. */
+  public static List<Node> normalizeNodes(List<Node> nodes) {
+    boolean usesRacks =
+        nodes.stream().allMatch(node -> node.rack != null) && HomeAssigner.hasSeveralDomains(nodes);
+    return nodes.stream()
+        .map(node -> usesRacks ? node : node.withRack(null))
+        .sorted(NODE_ORDER)
+        .toList();
   }
 
   public int getBucketCount() {
@@ -62,13 +97,43 @@ public record Placement(
     return findIndex(nodeId) >= 0;
   }
 
-  public boolean hasSeveralHosts() {
-    return HomeAssigner.hasSeveralHosts(nodes);
+  /** Returns whether the failure domains are racks. */
+  public boolean usesRacks() {
+    return nodes.getFirst().rack != null;
   }
 
-  /** Returns whether both homes of a bucket are on one host, although there is another. */
-  public boolean hasHomesOnOneHost() {
-    return hasSeveralHosts() && homes.stream().anyMatch(this::isOnOneHost);
+  /**
+   * Returns whether the distinct workers {@code nodeIds} count as one failure: they are fewer than
+   * the replicas, or lie in one of at least three racks that has at most half of the members. The
+   * catalog is verified without such a set, so it never suffices to record a commit or to grant a
+   * lease.
+   */
+  public boolean isSingleFailure(Collection<String> nodeIds) {
+    if (nodeIds.size() < getReplicaCount()) {
+      return true;
+    }
+    if (!usesRacks() || !isInOneDomain(nodeIds)) {
+      return false;
+    }
+    Map<String, Long> sizes = countMembersByDomain();
+    return sizes.size() >= MIN_WITNESS_RACK_COUNT
+        && 2 * sizes.getOrDefault(getFailureDomain(nodeIds.iterator().next()), 0L) <= nodes.size();
+  }
+
+  public Map<String, Long> countMembersByDomain() {
+    return nodes.stream()
+        .collect(Collectors.groupingBy(Node::getFailureDomain, Collectors.counting()));
+  }
+
+  public boolean hasSeveralDomains() {
+    return HomeAssigner.hasSeveralDomains(nodes);
+  }
+
+  /**
+   * Returns whether both homes of a bucket are in one failure domain, although there is another.
+   */
+  public boolean hasHomesInOneDomain() {
+    return hasSeveralDomains() && homes.stream().anyMatch(this::isInOneDomain);
   }
 
   /** Returns whether a load has this bucket count, and its rows are on these replicas. */
@@ -87,7 +152,7 @@ public record Placement(
     while (childCount * getBucketCount() < MIN_BUCKETS_PER_WORKER * newNodes.size()) {
       childCount *= 2;
     }
-    return rebalance(newNodes.stream().sorted(NODE_ORDER).toList(), childCount);
+    return rebalance(normalizeNodes(newNodes), childCount);
   }
 
   /** Returns the next epoch, in which bucket {@code i} has become {@code 2i} and {@code 2i + 1}. */
@@ -134,32 +199,33 @@ public record Placement(
    * Returns the members among {@code preferred} that are not {@code excluded}, filled up with
    * substitutes. The result is short if too few workers remain. Substitutes are chosen by
    * rendezvous hashing, so a lost worker's buckets spread over the cluster, and loads and repair
-   * agree on them. A worker of another host displaces a preferred one that shares the first's.
+   * agree on them. A worker of another failure domain displaces a preferred one that shares the
+   * first's.
    */
   public List<String> chooseReplicas(
       int bucket, List<String> preferred, Collection<String> excluded) {
     List<String> chosen = fillReplicas(bucket, preferred, excluded);
-    // The homes share a host only if the cluster has no other.
-    if (chosen.equals(homes.get(bucket)) || !isOnOneHost(chosen)) {
+    // The homes share a failure domain only if the cluster has no other.
+    if (chosen.equals(homes.get(bucket)) || !isInOneDomain(chosen)) {
       return chosen;
     }
     String firstId = chosen.getFirst();
-    String host = getHost(firstId);
-    Set<String> excludedWithHost = new HashSet<>(excluded);
+    String domain = getFailureDomain(firstId);
+    Set<String> excludedWithDomain = new HashSet<>(excluded);
     nodes.stream()
-        .filter(node -> node.host.equals(host) && !node.nodeId.equals(firstId))
-        .forEach(node -> excludedWithHost.add(node.nodeId));
+        .filter(node -> node.getFailureDomain().equals(domain) && !node.nodeId.equals(firstId))
+        .forEach(node -> excludedWithDomain.add(node.nodeId));
     List<String> separated =
         fillReplicas(
             bucket,
             Stream.concat(Stream.of(firstId), preferred.stream()).toList(),
-            excludedWithHost);
+            excludedWithDomain);
     return separated.size() == chosen.size() ? separated : chosen;
   }
 
   /**
    * Like {@link #chooseReplicas(int, List, Collection)}, and also replaces the {@code avoided}
-   * workers, unless that leaves too few replicas or puts both on one host.
+   * workers, unless that leaves too few replicas or puts both in one failure domain.
    */
   public List<String> chooseReplicas(
       int bucket, List<String> preferred, Collection<String> excluded, Collection<String> avoided) {
@@ -171,7 +237,8 @@ public record Placement(
     unusedIds.addAll(avoided);
     List<String> substituted = chooseReplicas(bucket, preferred, unusedIds);
     boolean isLessSafe =
-        substituted.size() < chosen.size() || (isOnOneHost(substituted) && !isOnOneHost(chosen));
+        substituted.size() < chosen.size()
+            || (isInOneDomain(substituted) && !isInOneDomain(chosen));
     return isLessSafe ? chosen : substituted;
   }
 
@@ -179,13 +246,16 @@ public record Placement(
     return Collections.binarySearch(nodes, new Node(nodeId, "", 0), NODE_ORDER);
   }
 
-  /** Returns the host of the member {@code nodeId}. */
-  public String getHost(String nodeId) {
-    return nodes.get(findIndex(nodeId)).host;
+  /** Returns the failure domain of the member {@code nodeId}. */
+  public String getFailureDomain(String nodeId) {
+    return nodes.get(findIndex(nodeId)).getFailureDomain();
   }
 
-  private boolean isOnOneHost(List<String> nodeIds) {
-    return nodeIds.size() > 1 && getHost(nodeIds.getFirst()).equals(getHost(nodeIds.getLast()));
+  /** Returns whether {@code nodeIds} are two or more members of one failure domain. */
+  public boolean isInOneDomain(Collection<String> nodeIds) {
+    return nodeIds.size() > 1
+        && nodeIds.stream().allMatch(this::isMember)
+        && nodeIds.stream().map(this::getFailureDomain).distinct().count() == 1;
   }
 
   /** Stored log entries are replayed through this, so its result must never change. */

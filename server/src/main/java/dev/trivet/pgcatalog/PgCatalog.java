@@ -21,7 +21,13 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
 
   /** They do not describe the catalog, and an operator needs them while it may be old. */
   private static final Set<String> MONITORING_TABLES =
-      Set.of("nodes", "worker_usage", "queries", "query_operators", "pg_settings");
+      Set.of(
+          "nodes",
+          "placement_warnings",
+          "worker_usage",
+          "queries",
+          "query_operators",
+          "pg_settings");
 
   @Override
   public Optional<VirtualTable> findTable(String schema, String name) {

@@ -27,12 +27,15 @@ import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeConfig.CoordinatorOptions;
 import dev.trivet.node.NodeMessages.ClusterStatus;
+import dev.trivet.node.NodeMessages.GetPlacementWarnings;
 import dev.trivet.node.NodeMessages.GetStatus;
+import dev.trivet.node.NodeMessages.PlacementWarnings;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
+import dev.trivet.session.monitoring.RackWarnings;
 import dev.trivet.web.WebServer;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
@@ -131,6 +134,9 @@ public final class Coordinator implements AutoCloseable {
             new InetSocketAddress(config.listenHost(), options.webPort()), sessions, tlsContext));
     node.setDrainAction(sessions::drainSessions);
     transport.register(GetStatus.class, _ -> getStatus());
+    transport.register(
+        GetPlacementWarnings.class,
+        _ -> new PlacementWarnings(RackWarnings.checkWorkers(sessions.getServices())));
   }
 
   /** Runs the coordinator that the TOML file {@code arguments[0]} configures. */
@@ -187,7 +193,8 @@ public final class Coordinator implements AutoCloseable {
         membership.getWorkers().stream()
             .collect(Collectors.toMap(WorkerStatus::getNodeId, WorkerStatus::state)),
         membership.getDeclaredFailureCount(),
-        stalls.getStallCount());
+        stalls.getStallCount(),
+        node.getConfig().address().rack());
   }
 
   @Override

@@ -89,11 +89,11 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   }
 
   /**
-   * Starts to seal the rows if a returned host waits for their copies. The load then takes no more
-   * rows, and {@link #finish} reports a failure. Only between statements.
+   * Starts to seal the rows if a returned failure domain waits for their copies. The load then
+   * takes no more rows, and {@link #finish} reports a failure. Only between statements.
    */
   void sealIfAwaited() {
-    if (earlySeal == null && load.isAwaitedByHost()) {
+    if (earlySeal == null && load.isAwaitedByDomain()) {
       earlySeal = new FutureTask<>(this::sealRows);
       Thread.startVirtualThread(earlySeal);
     }

@@ -13,6 +13,8 @@ const BUSY_SECONDS = {
 
 let previousSamples = new Map();
 
+const formatWorker = ({ nodeId, rack }) => (rack ? `${nodeId} (${rack})` : nodeId);
+
 const formatPercent = (fraction) => `${Math.round(fraction * 100)}%`;
 
 /** Returns the busiest device's share of the time since the previous sample, or null without two samples. */
@@ -39,7 +41,7 @@ function renderHeatMap(resource, samples) {
   const measured = loads.filter((load) => load !== null).toSorted((a, b) => a - b);
   const median = measured[Math.floor(measured.length / 2)] ?? 0;
   const cells = samples.map((sample, i) => {
-    const title = `${sample.nodeId}: ${describeFault(sample) ?? (loads[i] === null ? "measuring" : formatPercent(loads[i]))}`;
+    const title = `${formatWorker(sample)}: ${describeFault(sample) ?? (loads[i] === null ? "measuring" : formatPercent(loads[i]))}`;
     const cell = createElement("div", { className: "cell", title });
     cell.style.setProperty("--load", formatPercent(loads[i] ?? 0));
     cell.classList.toggle("outlier", isOutlier(loads[i] ?? 0, median));
@@ -59,7 +61,7 @@ function renderHeatMap(resource, samples) {
 export function showWorkers(samples) {
   updateContent("heat-maps", Object.keys(BUSY_SECONDS).map((name) => renderHeatMap(name, samples)));
   previousSamples = new Map(samples.map((sample) => [sample.nodeId, sample]));
-  const faults = samples.filter(describeFault).map((sample) => `${sample.nodeId}: ${describeFault(sample)}`);
+  const faults = samples.filter(describeFault).map((sample) => `${formatWorker(sample)}: ${describeFault(sample)}`);
   const listed = faults.slice(0, MAX_LISTED_FAULT_COUNT).join(", ") + (faults.length > MAX_LISTED_FAULT_COUNT ? ", …" : "");
   return `${samples.filter((sample) => sample.up).length} of ${samples.length} workers up${listed && ` (${listed})`}`;
 }

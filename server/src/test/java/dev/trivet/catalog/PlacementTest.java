@@ -87,6 +87,100 @@ class PlacementTest {
         .containsExactly("0", "2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"240, 12, 1", "240, 12, 4", "240, 12, 240", "240, 3, 240", "24, 12, 1", "60, 7, 60"})
+  void racksSeparateHomesAndKeepTheOtherRules(int workerCount, int rackCount, int hostCount) {
+    List<Node> unlabeledNodes = createNodes(workerCount, index -> "host" + index % hostCount);
+    List<Node> nodes = assignRacks(unlabeledNodes, rackCount);
+    Placement unlabeled = Placement.create(unlabeledNodes);
+    Placement labeled = unlabeled.withNodes(nodes);
+    for (Placement placement : List.of(Placement.create(nodes), labeled)) {
+      assertThat(countSharedBuckets(placement, rackCount)).isZero();
+      assertThat(countSharedBuckets(placement, hostCount))
+          .isEqualTo(hostCount == 1 ? placement.getBucketCount() : 0);
+      assertThat(placement.homes()).noneMatch(ids -> isSlow(ids.get(0)) && isSlow(ids.get(1)));
+      for (List<String> partners : getPartners(placement.homes()).values()) {
+        assertThat(partners).hasSize(16);
+        assertThat(Set.copyOf(partners)).hasSizeBetween(8, 16);
+      }
+    }
+    long moveCount =
+        IntStream.range(0, labeled.getBucketCount())
+            .mapToLong(
+                bucket ->
+                    labeled.getReplicas(bucket).stream()
+                        .filter(id -> !unlabeled.getReplicas(bucket).contains(id))
+                        .count())
+            .sum();
+    long minMoveCount = countSharedBuckets(unlabeled, rackCount);
+    System.out.println(
+        "MOVES "
+            + workerCount
+            + " "
+            + rackCount
+            + " "
+            + hostCount
+            + ": "
+            + moveCount
+            + " of "
+            + minMoveCount);
+    assertThat(moveCount).isBetween(minMoveCount, minMoveCount + minMoveCount / 20 + 3);
+  }
+
+  @Test
+  void substitutesAndResizingKeepRacksApart() {
+    Placement placement = Placement.create(assignRacks(SILTMARK.nodes(), 12));
+    List<String> lostIds =
+        placement.getNodeIds().stream().filter(id -> getIndex(id) % 12 == 5).toList();
+    assertThat(
+            List.of(
+                placement.withReplacedNodes(lostIds),
+                placement.withSplitBuckets(),
+                placement.withNodes(assignRacks(createNodes(301, _ -> "host"), 12)),
+                placement.withNodes(assignRacks(createNodes(199, _ -> "host"), 12))))
+        .allSatisfy(changed -> assertThat(countSharedBuckets(changed, 12)).isZero());
+    for (int bucket = 0; bucket < placement.getBucketCount(); bucket++) {
+      assertThat(
+              placement.chooseReplicas(
+                  bucket, placement.getReplicas(bucket), lostIds, Set.of("0", "1")))
+          .doesNotContain("0", "1")
+          .doesNotContainAnyElementsOf(lostIds)
+          .map(id -> getIndex(id) % 12)
+          .hasSize(2)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void partialLabelsAndASingleRackLeaveTheHostsAsFailureDomains() {
+    List<Node> nodes = createNodes(8, index -> "host" + index % 2);
+    List<Node> partial = new ArrayList<>(assignRacks(nodes, 3));
+    partial.set(0, nodes.getFirst());
+    assertThat(Placement.create(partial)).isEqualTo(Placement.create(nodes));
+    assertThat(Placement.create(assignRacks(nodes, 1))).isEqualTo(Placement.create(nodes));
+  }
+
+  /** Each letter is a worker's rack. */
+  @ParameterizedTest
+  @CsvSource({
+    "aabbcc, true",
+    "aabc, true",
+    "abab, false",
+    "abcabc, false",
+    "aabb, false",
+    "aaabc, false",
+    "aaaa, false"
+  })
+  void firstTwoWorkersAreASingleFailureOnlyInAMinorityRack(String racks, boolean expected) {
+    Placement placement =
+        Placement.create(
+            IntStream.range(0, racks.length())
+                .mapToObj(
+                    index -> new Node("" + index, "host", 1, racks.substring(index, index + 1)))
+                .toList());
+    assertThat(placement.isSingleFailure(List.of("0", "1"))).isEqualTo(expected);
+  }
+
   @Test
   void registrationOrderDoesNotMatter() {
     assertThat(Placement.create(SILTMARK.nodes().reversed())).isEqualTo(SILTMARK);
@@ -142,6 +236,19 @@ class PlacementTest {
     return IntStream.range(0, count)
         .mapToObj(i -> new Node("" + i, getHost.apply(i), isSlow("" + i) ? 1 : 2))
         .toList();
+  }
+
+  private static List<Node> assignRacks(List<Node> nodes, int rackCount) {
+    return nodes.stream()
+        .map(node -> node.withRack("rack" + getIndex(node.nodeId()) % rackCount))
+        .toList();
+  }
+
+  /** Counts the buckets with both replicas in one of {@code domainCount} round-robin domains. */
+  private static long countSharedBuckets(Placement placement, int domainCount) {
+    return placement.replicas().stream()
+        .filter(ids -> getIndex(ids.get(0)) % domainCount == getIndex(ids.get(1)) % domainCount)
+        .count();
   }
 
   private static int getIndex(String nodeId) {

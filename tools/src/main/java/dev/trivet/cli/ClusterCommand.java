@@ -32,7 +32,7 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli sets the annotated fields.
 public final class ClusterCommand {
   private static final String EXAMPLE = "%nExample:%n  trivet cluster ";
-  private static final String STATUS_ROW = "%-16s %-12s %-8s %-15s %s%n";
+  private static final String STATUS_ROW = "%-16s %-12s %-8s %-15s %-10s %s%n";
 
   enum Switch {
     ON,
@@ -213,7 +213,7 @@ public final class ClusterCommand {
           boolean json) {
     directory.useCluster(
         cluster -> {
-          StatusReport status = cluster.getStatus();
+          StatusReport status = cluster.getStatusWithWarnings();
           spec.commandLine()
               .getOut()
               .println(
@@ -322,7 +322,7 @@ public final class ClusterCommand {
 
   private static String formatStatus(StatusReport status) {
     StringBuilder text =
-        new StringBuilder(STATUS_ROW.formatted("NODE", "STATE", "PID", "SQL PORT", "HOST"));
+        new StringBuilder(STATUS_ROW.formatted("NODE", "STATE", "PID", "SQL PORT", "RACK", "HOST"));
     for (StatusReport.NodeStatus node : status.nodes()) {
       String port = Objects.toString(node.sqlPort(), "") + (node.isLeader() ? " (leader)" : "");
       text.append(
@@ -331,8 +331,10 @@ public final class ClusterCommand {
               node.state(),
               Objects.toString(node.pid(), "-"),
               port,
+              Objects.toString(node.rack(), "-"),
               Objects.toString(node.host(), "-")));
     }
+    status.warnings().forEach(warning -> text.append("warning: %s%n".formatted(warning)));
     return text.toString();
   }
 }

@@ -36,13 +36,16 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
             1, 1, new Throttles(0, 0, linkRate, true), COORDINATOR_MEMORY_BYTES);
     for (int i = 0; i < profile.coordinatorCount(); i++) {
       int port = settings.basePort() + COORDINATOR_PORT_OFFSET + i;
-      NodeAddress address = new NodeAddress("coordinator-" + i, hosts.getCoordinatorHost(i), port);
+      NodeAddress address =
+          new NodeAddress(
+              "coordinator-" + i, hosts.getCoordinatorHost(i), port, profile.getRack(i));
       nodes.add(createNode(address, settings.basePort() + i, coordinators));
     }
     List<Profile.WorkerGroup> workers = profile.getWorkers();
     for (int i = 0; i < workers.size(); i++) {
       int port = settings.basePort() + WORKER_PORT_OFFSET + i;
-      NodeAddress address = new NodeAddress("worker-" + i, hosts.getWorkerHost(i), port);
+      NodeAddress address =
+          new NodeAddress("worker-" + i, hosts.getWorkerHost(i), port, profile.getRack(i));
       nodes.add(createNode(address, ClusterNode.NO_SQL_PORT, workers.get(i)));
     }
     nodes.removeIf(node -> settings.retiredNodeIds().contains(node.getNodeId()));
@@ -92,6 +95,9 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
     Map<String, Object> config = new LinkedHashMap<>();
     config.put("node_id", node.getNodeId());
     config.put("listen_host", node.address().host());
+    if (node.address().rack() != null) {
+      config.put("rack", node.address().rack());
+    }
     config.put("data_directories", node.getDataDirectories().stream().map(Path::toString).toList());
     config.put("secret_file", directory.getSecretFile().toString());
     config.put("memory_bytes", node.hardware().memoryBytes());
@@ -115,7 +121,8 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
             throttles.linkBytesPerSecond(),
             settings.throttled()));
     config.put("tls", createTlsTable());
-    config.put("coordinators", coordinators.stream().map(ClusterNode::address).toList());
+    config.put(
+        "coordinators", coordinators.stream().map(peer -> peer.address().withRack(null)).toList());
     return "# Generated at each start of the node.\n"
         + TOML.writeValueAsString(ClusterDirectory.JSON.valueToTree(config));
   }

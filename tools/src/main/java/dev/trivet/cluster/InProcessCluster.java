@@ -204,6 +204,16 @@ public final class InProcessCluster implements AutoCloseable {
     getNode(nodeId).getTransport().setFault(faults.getOrDefault(nodeId, NetworkFault.NONE));
   }
 
+  /** Sets the rack that a node has from its next start on. */
+  public synchronized void setRack(String nodeId, @Nullable String rack) {
+    NodeConfig config = getConfig(nodeId);
+    addConfig(
+        config.address().withRack(rack),
+        config.dataDirectories().size(),
+        config.coordinators(),
+        config.coordinatorOptions());
+  }
+
   /** Starts one more worker, which owns no buckets until SQL adds it, and returns its id. */
   public synchronized String addWorker(int diskCount) {
     String nodeId = "worker-" + workerCount;

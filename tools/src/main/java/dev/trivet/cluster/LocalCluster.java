@@ -12,9 +12,11 @@ import dev.trivet.io.network.TransportConfig;
 import dev.trivet.loader.SqlUrl;
 import dev.trivet.node.DiskMessages;
 import dev.trivet.node.Node;
+import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.NodeMessages;
 import dev.trivet.node.NodeState;
+import dev.trivet.session.monitoring.RackWarnings;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -173,6 +175,26 @@ public final class LocalCluster implements AutoCloseable {
         getUrl(),
         nodes,
         callRunningNodes(getCoordinators(), _ -> new NodeMessages.GetStatus(), STATUS_TIMEOUT));
+  }
+
+  /** Returns {@link #getStatus} with the reasons why the loss of a rack may not be tolerated. */
+  public StatusReport getStatusWithWarnings() {
+    StatusReport status = getStatus();
+    List<NodeAddress> addresses = getCoordinators().stream().map(ClusterNode::address).toList();
+    List<String> warnings = new ArrayList<>();
+    RackWarnings.checkCoordinators(
+            addresses.size(), addresses, getWorkers().stream().map(ClusterNode::address).toList())
+        .ifPresent(warnings::add);
+    List<ClusterNode> leaders =
+        status.nodes().stream()
+            .filter(StatusReport.NodeStatus::isLeader)
+            .map(node -> getNode(node.nodeId()))
+            .limit(1)
+            .toList();
+    callRunningNodes(leaders, _ -> new NodeMessages.GetPlacementWarnings(), STATUS_TIMEOUT)
+        .values()
+        .forEach(reply -> warnings.addAll(reply.messages()));
+    return new StatusReport(status.url(), status.nodes(), warnings);
   }
 
   /** Waits until every node is ready and SQL works. Fails at once if a node is not running. */

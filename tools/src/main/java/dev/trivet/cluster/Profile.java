@@ -1,5 +1,8 @@
 package dev.trivet.cluster;
 
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.node.NodeConfig.Throttles;
@@ -14,8 +17,13 @@ import java.util.stream.IntStream;
  * The hardware that a local cluster stands in for.
  *
  * @param timeFactor the seconds at full size that one measured second stands for
+ * @param rackCount 0 if the nodes have no rack
  */
-public record Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> workerGroups) {
+public record Profile(
+    long timeFactor,
+    int coordinatorCount,
+    List<WorkerGroup> workerGroups,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int rackCount) {
   /** A small unthrottled cluster. */
   public static final Profile DEFAULT =
       new Profile(1, 3, List.of(new WorkerGroup(3, 1, Throttles.NONE, 512_000_000)));
@@ -36,6 +44,10 @@ public record Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> w
     }
   }
 
+  public Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> workerGroups) {
+    this(timeFactor, coordinatorCount, workerGroups, 0);
+  }
+
   /** Reads a TOML file like those in workload/profiles. */
   public static Profile read(Path file) {
     TomlTable table = TomlTable.read(file);
@@ -43,7 +55,8 @@ public record Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> w
         new Profile(
             table.getLong("time_factor", 1, Long.MAX_VALUE, 1),
             (int) table.getLong("coordinator_count", 1, MAX_COORDINATOR_COUNT, 3),
-            table.getTables("workers").stream().map(WorkerGroup::read).toList());
+            table.getTables("workers").stream().map(WorkerGroup::read).toList(),
+            (int) table.getLong("rack_count", 1, MAX_WORKER_COUNT, 0));
     table.rejectUnknownKeys();
     if (profile.getWorkerCount() > MAX_WORKER_COUNT) {
       throw table.createError("workers", "at most " + MAX_WORKER_COUNT + " workers in all");
@@ -68,7 +81,7 @@ public record Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> w
             .mapToObj(index -> workers.get(index * workers.size() / workerCount))
             .map(group -> new WorkerGroup(1, group.diskCount, group.throttles, group.memoryBytes))
             .toList();
-    return new Profile(timeFactor, coordinatorCount, groups);
+    return new Profile(timeFactor, coordinatorCount, groups, rackCount);
   }
 
   /** Returns this profile with {@code count} more workers like the first, after all others. */
@@ -82,7 +95,15 @@ public record Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> w
     List<WorkerGroup> groups = new ArrayList<>(workerGroups);
     WorkerGroup first = groups.getFirst();
     groups.add(new WorkerGroup(count, first.diskCount, first.throttles, first.memoryBytes));
-    return new Profile(timeFactor, coordinatorCount, groups);
+    return new Profile(timeFactor, coordinatorCount, groups, rackCount);
+  }
+
+  /**
+   * Returns the rack of the worker or coordinator {@code nodeIndex}. Both are dealt round-robin.
+   */
+  @Nullable
+  String getRack(int nodeIndex) {
+    return rackCount == 0 ? null : "rack-" + nodeIndex % rackCount;
   }
 
   /** Returns the group of each worker. */

@@ -13,7 +13,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a local cluster, in the form that {@code trivet cluster status} prints. */
-public record StatusReport(String url, List<NodeStatus> nodes) {
+public record StatusReport(
+    String url,
+    List<NodeStatus> nodes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
   /**
    * One node. Only a local one has {@code pid}, only one beyond 127.0.0.1 has {@code host}, and
    * only a coordinator has {@code sqlPort} and {@code leader}.
@@ -22,6 +25,7 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
       String nodeId,
       String role,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String host,
+      @Nullable String rack,
       @Nullable Long pid,
       NodeState state,
       List<String> dataDirectories,
@@ -50,7 +54,8 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
         url,
         nodes.stream()
             .map(node -> describeNode(node, views.get(node.getNodeId()), workerStates))
-            .toList());
+            .toList(),
+        List.of());
   }
 
   public long countNodes(NodeState state) {
@@ -75,6 +80,7 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
         node.getNodeId(),
         node.isCoordinator() ? "coordinator" : "worker",
         host.equals(NodeConfig.LOOPBACK) ? null : host,
+        node.address().rack(),
         pid,
         state,
         node.getDataDirectories().stream().map(Path::toString).toList(),
@@ -84,6 +90,6 @@ public record StatusReport(String url, List<NodeStatus> nodes) {
 
   StatusReport selectNodes(Predicate<String> isSelected) {
     return new StatusReport(
-        url, nodes.stream().filter(node -> isSelected.test(node.nodeId())).toList());
+        url, nodes.stream().filter(node -> isSelected.test(node.nodeId())).toList(), warnings);
   }
 }

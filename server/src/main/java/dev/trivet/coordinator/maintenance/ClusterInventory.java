@@ -1,9 +1,10 @@
 package dev.trivet.coordinator.maintenance;
 
+import dev.trivet.catalog.Placement;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.coordinator.transaction.HostSeparation;
+import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.table.BucketSet;
@@ -28,13 +29,13 @@ import java.util.stream.IntStream;
  * @param loadsByNode by node id and then by load id; an unsealed load has no buckets
  * @param replies by node id
  * @param damagedLoads by load id and then by node id, those with suspect sections or retained files
- * @param hostsByNode the hosts of the workers that answered
+ * @param nodesById the workers that answered
  */
 record ClusterInventory(
     Map<String, Map<Long, BucketSet>> loadsByNode,
     Map<String, Inventory> replies,
     Map<Long, Map<String, LoadInventory>> damagedLoads,
-    Map<String, String> hostsByNode) {
+    Map<String, Placement.Node> nodesById) {
   private static final BucketSet NO_BUCKETS = BucketSet.of(IntStream.empty());
 
   static ClusterInventory fetch(
@@ -62,16 +63,17 @@ record ClusterInventory(
             }
           }
         });
-    Map<String, String> hostsByNode = new HashMap<>(HostSeparation.collectHosts(workers));
-    hostsByNode.keySet().retainAll(replies.keySet());
-    return new ClusterInventory(loadsByNode, replies, damagedLoads, hostsByNode);
+    Map<String, Placement.Node> nodesById =
+        new HashMap<>(DomainSeparation.describeWorkers(workers));
+    nodesById.keySet().retainAll(replies.keySet());
+    return new ClusterInventory(loadsByNode, replies, damagedLoads, nodesById);
   }
 
   /** Returns this inventory without the sections of {@code nodeIds}. */
   ClusterInventory excludeSections(List<String> nodeIds) {
     Map<String, Map<Long, BucketSet>> remaining = new TreeMap<>(loadsByNode);
     nodeIds.forEach(remaining::remove);
-    return new ClusterInventory(remaining, replies, damagedLoads, hostsByNode);
+    return new ClusterInventory(remaining, replies, damagedLoads, nodesById);
   }
 
   Set<String> getNodeIds() {

@@ -8,6 +8,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.storage.table.ReplicaMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ public record ClusterResizer(Catalog catalog, Membership membership) {
           nodeIds.stream()
               .distinct()
               .filter(nodeId -> !placement.isMember(nodeId))
-              .forEach(nodeId -> nodes.add(describeWorker(getRunningWorker(nodeId))));
+              .forEach(nodeId -> nodes.add(describeNewMember(nodeId, placement)));
           return nodes.equals(placement.nodes()) ? placement : placement.withNodes(nodes);
         });
   }
@@ -70,8 +71,15 @@ public record ClusterResizer(Catalog catalog, Membership membership) {
         });
   }
 
-  static Placement.Node describeWorker(WorkerStatus worker) {
-    return new Placement.Node(worker.getNodeId(), worker.address().host(), worker.diskCount());
+  private Placement.Node describeNewMember(String nodeId, Placement placement) {
+    Placement.Node node = DomainSeparation.describeWorker(getRunningWorker(nodeId));
+    if (placement.usesRacks() && node.rack() == null) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "worker \"%s\" has no rack, but all members have one; restart it with the key \"rack\""
+              .formatted(nodeId));
+    }
+    return node;
   }
 
   /** Repeats if another entry changes the placement first. */

@@ -17,7 +17,7 @@ final class CopyPlan {
     /** The section has no intact copy. */
     RECONSTRUCTION,
 
-    /** It has one, or all on one host, and the target is its home. */
+    /** It has one, or all in one failure domain, and the target is its home. */
     REPAIR,
 
     /** The same for a substitute, whose separate file is later deleted as a whole. */

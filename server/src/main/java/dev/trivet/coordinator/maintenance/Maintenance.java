@@ -13,6 +13,7 @@ import dev.trivet.coordinator.maintenance.Collector.GetActivity;
 import dev.trivet.coordinator.maintenance.RestoreDetector.WorkerVerdict;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.node.Node;
@@ -164,7 +165,7 @@ public final class Maintenance implements AutoCloseable {
             .toList());
     if (workers.size() >= workerCount) {
       checkUnusedWorkers(fetchInventory(workers).findForeignNodes(CatalogHistory.EMPTY));
-      List<Placement.Node> nodes = workers.stream().map(ClusterResizer::describeWorker).toList();
+      List<Placement.Node> nodes = workers.stream().map(DomainSeparation::describeWorker).toList();
       catalog.commitChanges(
           List.of(new Change.Initialize(Placement.create(nodes), createAdmin.get())));
       rounds.trigger();
@@ -237,7 +238,7 @@ public final class Maintenance implements AutoCloseable {
         }
       }
       // RollbackGuard does not wait for a worker that has a substitute.
-      if (isCatalogComplete && !repairer.separateHosts(placement, workers)) {
+      if (isCatalogComplete && !repairer.separateDomains(placement, workers)) {
         repairer.updatePlacement(placement, workers);
       }
       removalDistributor.confirmStoredVersions();
@@ -307,13 +308,14 @@ public final class Maintenance implements AutoCloseable {
         FileChecks.requestChecks(
             round, inventory.excludeSections(protectedIds), checked.getStoredLoads().keySet());
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.
-        // With two workers away, a source may be unreadable.
-        if (snapshot.getPlacement().replicas().stream()
+        // After two failures, a source may be unreadable.
+        List<String> absentIds =
+            snapshot.getPlacement().replicas().stream()
                 .flatMap(List::stream)
                 .distinct()
                 .filter(nodeId -> !inventory.getNodeIds().contains(nodeId))
-                .count()
-            < snapshot.getPlacement().getReplicaCount()) {
+                .toList();
+        if (snapshot.getPlacement().isSingleFailure(absentIds)) {
           format1LoadIds = inventory.findFormat1Loads();
           mergeSpace = new MergeSpace(inventory.replies());
           compactions.forEach(PeriodicTask::trigger);

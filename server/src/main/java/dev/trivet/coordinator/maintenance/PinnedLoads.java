@@ -5,7 +5,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.SnapshotLeases;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.coordinator.transaction.HostSeparation;
+import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
 import dev.trivet.coordinator.transaction.LoadReplicas.OpenLoad;
 import dev.trivet.coordinator.transaction.Transactions;
@@ -135,18 +135,21 @@ record PinnedLoads(
 
   /**
    * Returns the workers that get a copy when a load is sealed, because it writes both replicas to
-   * one other host. Unsealed rows cannot be copied, so that host must not stop before then.
+   * one other failure domain. Unsealed rows cannot be copied, so that domain must not stop before
+   * then.
    */
-  Set<String> findPendingCopyTargets(HostSeparation separation) {
+  Set<String> findPendingCopyTargets(DomainSeparation separation) {
     return unsealedMapIds.stream()
         .map(replicaMaps::get)
         .flatMap(map -> separation.findTargets(map).stream())
         .collect(Collectors.toSet());
   }
 
-  /** Returns the members that stay as they are, because an unreported load may need their host. */
+  /**
+   * Returns the members that stay as they are, because an unreported load may need their domain.
+   */
   List<String> findUnverifiedWorkers(Placement placement, List<WorkerStatus> workers) {
-    if (silentIds.isEmpty() || !placement.hasSeveralHosts()) {
+    if (silentIds.isEmpty() || !placement.hasSeveralDomains()) {
       return List.of();
     }
     return workers.stream()

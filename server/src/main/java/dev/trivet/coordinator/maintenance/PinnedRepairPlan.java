@@ -4,7 +4,7 @@ import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
 import dev.trivet.coordinator.maintenance.PinnedLoads.PinnedLoad;
-import dev.trivet.coordinator.transaction.HostSeparation;
+import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
@@ -34,7 +34,7 @@ final class PinnedRepairPlan {
   private final ClusterInventory inventory;
   private final Placement placement;
   private final Set<String> unwritableIds;
-  private final HostSeparation separation;
+  private final DomainSeparation separation;
   private final MoveSpace space;
   private final CopyPlan copies;
   private final Map<Integer, List<String>> movedReplicas = new HashMap<>();
@@ -55,7 +55,7 @@ final class PinnedRepairPlan {
     this.placement = placement.withCoarserBuckets(map.getBucketCount());
     this.unwritableIds = unwritableIds;
     this.space = space;
-    separation = new HostSeparation(this.placement, inventory.hostsByNode());
+    separation = new DomainSeparation(this.placement, inventory.nodesById());
     copies = new CopyPlan(load.loadId(), inventory, space);
     Map<Integer, List<String>> holdersByBucket = inventory.getHolders(load.loadId());
     for (int bucket : load.buckets().stream().toArray()) {
@@ -124,7 +124,7 @@ final class PinnedRepairPlan {
     current.stream().filter(id -> !holders.contains(id)).forEach(laggingNodeIds::add);
     // A retiring worker is not spare before the load is released, so its copy counts.
     if (kept.equals(current)
-        && (current.equals(placement.getReplicas(bucket)) || !separation.isOnOneHost(current))) {
+        && (current.equals(placement.getReplicas(bucket)) || !separation.isInOneDomain(current))) {
       return current;
     }
     List<String> excluded =
@@ -135,7 +135,7 @@ final class PinnedRepairPlan {
     if (kept.equals(current) && separation.findTarget(bucket, current, excluded).isEmpty()) {
       return current;
     }
-    // Of two replicas on one host, the first stays.
+    // Of two replicas in one failure domain, the first stays.
     List<String> preferred =
         Stream.of(
                 kept.stream().filter(holders::contains).toList(),

@@ -5,7 +5,7 @@ import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.catalog.Table;
 import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
-import dev.trivet.coordinator.transaction.HostSeparation;
+import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredLoad;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ final class RepairPlan {
   private final Set<String> laggingNodeIds = new HashSet<>();
   private final Set<String> moveTargetIds = new HashSet<>();
   private final Set<String> degradedIds;
-  private final HostSeparation separation;
+  private final DomainSeparation separation;
   private final List<SectionRepair> substituteRepairs = new ArrayList<>();
   private final List<SectionRepair> balancingMoves = new ArrayList<>();
   private boolean hasRepairs;
@@ -65,7 +65,7 @@ final class RepairPlan {
     this.inventory = inventory;
     copies = new CopyPlan(load.loadId(), inventory, space);
     this.placement = placement.withCoarserBuckets(replicaMap.getBucketCount());
-    separation = new HostSeparation(this.placement, inventory.hostsByNode());
+    separation = new DomainSeparation(this.placement, inventory.nodesById());
     currentReplicas = ReplicaMaps.listReplicas(replicaMap);
     Set<String> noCopyIds = new HashSet<>(placement.getNodeIds());
     noCopyIds.removeAll(inventory.getNodeIds());
@@ -200,8 +200,8 @@ final class RepairPlan {
             preferred,
             excluded,
             degradedIds.stream().filter(id -> !holders.contains(id)).toList());
-    // The repair of a lost copy may take all space, and so may the separation of two copies on one
-    // host.
+    // The repair of a lost copy may take all space, and so may the separation of two copies in one
+    // failure domain.
     boolean isRepair =
         holders.isEmpty()
             || current.size() < placement.getReplicaCount()
@@ -286,8 +286,8 @@ final class RepairPlan {
             .toList();
     boolean isMove =
         holders.size() >= placement.getReplicaCount()
-            && !(separation.isOnOneHost(currentReplicas.get(bucket))
-                && !separation.isOnOneHost(chosen));
+            && !(separation.isInOneDomain(currentReplicas.get(bucket))
+                && !separation.isInOneDomain(chosen));
     if (!targets.isEmpty()
         && isMove
         && !throttle.tryReserve(

@@ -10,7 +10,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.maintenance.CopyPlan.Copy;
 import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.coordinator.transaction.HostSeparation;
+import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeConfig;
@@ -97,31 +97,38 @@ final class Repairer {
   }
 
   /**
-   * Gives the buckets new homes if workers have changed their hosts, or if an earlier release has
-   * put both homes of a bucket on one host. Returns whether it did.
+   * Gives the buckets new homes if workers have changed their hosts or racks, or if an earlier
+   * release has put both homes of a bucket on one host. Returns whether it did.
    */
-  boolean separateHosts(Placement placement, List<WorkerStatus> upWorkers) {
-    Map<String, String> hosts = HostSeparation.collectHosts(upWorkers);
+  boolean separateDomains(Placement placement, List<WorkerStatus> upWorkers) {
+    Map<String, Placement.Node> upNodes = DomainSeparation.describeWorkers(upWorkers);
     // While a cluster starts on other machines, a mix of old and new names would move data in vain.
     if (!placement.getNodeIds().stream()
-        .allMatch(id -> hosts.containsKey(id) || placement.replacedNodeIds().contains(id))) {
+        .allMatch(id -> upNodes.containsKey(id) || placement.replacedNodeIds().contains(id))) {
       return false;
     }
+    boolean hasAnyRack =
+        upNodes.values().stream()
+            .anyMatch(node -> node.rack() != null && placement.isMember(node.nodeId()));
     List<Placement.Node> nodes =
-        placement.nodes().stream()
-            .map(
-                node ->
-                    new Placement.Node(
-                        node.nodeId(),
-                        hosts.getOrDefault(node.nodeId(), node.host()),
-                        node.diskCount()))
-            .toList();
-    if (nodes.equals(placement.nodes()) && !placement.hasHomesOnOneHost()) {
+        Placement.normalizeNodes(
+            placement.nodes().stream()
+                .map(
+                    node -> updateNode(node, upNodes.getOrDefault(node.nodeId(), node), hasAnyRack))
+                .toList());
+    if (nodes.equals(placement.nodes()) && !placement.hasHomesInOneDomain()) {
       return false;
     }
-    LOG.info("placement epoch {} follows the workers' hosts", placement.epoch() + 1);
+    LOG.info("placement epoch {} follows the workers' hosts and racks", placement.epoch() + 1);
     catalog.commitChanges(List.of(new Change.SetPlacement(placement.withNodes(nodes))));
     return true;
+  }
+
+  /** A member without a label keeps its rack, so that one omission does not disable all racks. */
+  private static Placement.Node updateNode(
+      Placement.Node recorded, Placement.Node reported, boolean hasAnyRack) {
+    String rack = hasAnyRack && reported.rack() == null ? recorded.rack() : reported.rack();
+    return new Placement.Node(recorded.nodeId(), reported.host(), recorded.diskCount(), rack);
   }
 
   /** Replaces the workers that have stayed away, and reinstates those that have returned. */
@@ -202,7 +209,7 @@ final class Repairer {
     repairs.forEach(repair -> loadIds.add(repair.copies.getLoadId()));
     laggingIds.addAll(
         pinned.findPendingCopyTargets(
-            new HostSeparation(snapshot.getPlacement(), inventory.hostsByNode())));
+            new DomainSeparation(snapshot.getPlacement(), inventory.nodesById())));
     laggingIds.addAll(pinned.findUnverifiedWorkers(snapshot.getPlacement(), workers));
     reportProgress(round, workers, inventory, laggingIds);
     return new PlannedRepairs(snapshot.getPlacement().epoch(), repairs, loadIds);

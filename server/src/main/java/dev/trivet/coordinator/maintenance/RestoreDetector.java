@@ -151,9 +151,10 @@ final class RestoreDetector {
     LOST_SINGLE_RECORD(CatalogVerdict.BEHIND),
 
     /**
-     * Evidence: two workers are foreign, or absent without a substitute.
+     * Evidence: the workers that are foreign, or absent without a substitute, are more than a
+     * {@linkplain Placement#isSingleFailure single failure}.
      *
-     * <p>Safety: they may be the two that recorded a lost commit.
+     * <p>Safety: they may be all that recorded a lost commit.
      */
     UNCOMPARED_WORKERS(CatalogVerdict.UNDECIDED),
 
@@ -167,7 +168,8 @@ final class RestoreDetector {
     /**
      * Evidence: none of the above.
      *
-     * <p>Safety: of any two workers that recorded a commit, one has answered and is not foreign.
+     * <p>Safety: the workers that recorded a commit are more than a single failure, so one has
+     * answered and is not foreign.
      */
     NO_UNKNOWN_COMMIT(CatalogVerdict.COMPLETE);
 
@@ -276,7 +278,7 @@ final class RestoreDetector {
       case FOREIGN_WORKERS ->
           listWorkers(WorkerVerdict.FOREIGN).size() >= placement.getReplicaCount();
       case LOST_SINGLE_RECORD -> lacksSingleRecord();
-      case UNCOMPARED_WORKERS -> listUncomparedWorkers().size() >= placement.getReplicaCount();
+      case UNCOMPARED_WORKERS -> !placement.isSingleFailure(listUncomparedWorkers());
       case UNCOMPARED_RETIREMENT ->
           state.history().hasUncomparedRetirement()
               && listUncomparedWorkers().stream().anyMatch(placement::isMember);

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A coordinator's right to serve. Two replaced processes are a Raft quorum, and cannot know that
  * they were replaced. So a coordinator also needs recent grants from all coordinators, from most
- * workers, or from all workers outside one host if they are at least two. Two successors serve only
- * after all workers but one have connected to them, so no two workers still grant to the old pair.
+ * workers, or from all workers outside one failure domain if they are more than a {@linkplain
+ * Placement#isSingleFailure single failure}. Two successors serve only after all workers but such a
+ * set have connected to them, so too few still grant to the old pair.
  *
  * <p>Nodes keep no connection with a replaced process, so any round trip is a grant. It counts from
  * the start of the round trip, on this process's clock, and ends with the connection. Workers grant
@@ -105,7 +106,8 @@ public final class CoordinatorLease implements AutoCloseable {
           throw new TrivetException(
               SqlState.CANNOT_CONNECT_NOW,
               ("coordinator %s has no lease: it needs all coordinators, most workers, or all"
-                      + " workers outside one host and at least two, but reaches neither %s nor more than %d of %d workers")
+                      + " workers outside one rack or host and at least two, but reaches"
+                      + " neither %s nor more than %d of %d workers")
                   .formatted(transport.getNodeId(), missingIds, workerCount, workerIds.size()));
         }
         membership.awaitStableView();
@@ -195,15 +197,18 @@ public final class CoordinatorLease implements AutoCloseable {
             .toList();
     Placement.Node lowestOfMajority = ascending.get((ascending.size() - 1) / 2);
     value = Math.max(value, getValue.applyAsLong(lowestOfMajority.nodeId()));
-    String excludedHost = ascending.getFirst().host();
+    String excludedDomain = ascending.getFirst().getFailureDomain();
     List<Placement.Node> others =
-        ascending.stream().filter(worker -> !worker.host().equals(excludedHost)).toList();
+        ascending.stream()
+            .filter(worker -> !worker.getFailureDomain().equals(excludedDomain))
+            .toList();
     // Successors do not wait for workers that have substitutes.
-    long awaitedCount =
+    List<String> awaitedIds =
         others.stream()
-            .filter(worker -> !placement.replacedNodeIds().contains(worker.nodeId()))
-            .count();
-    return awaitedCount < 2
+            .map(Placement.Node::nodeId)
+            .filter(nodeId -> !placement.replacedNodeIds().contains(nodeId))
+            .toList();
+    return placement.isSingleFailure(awaitedIds)
         ? value
         : Math.max(value, getValue.applyAsLong(others.getFirst().nodeId()));
   }

@@ -12,14 +12,18 @@ import dev.trivet.storage.table.StorageMessages.RecordHistory;
 import dev.trivet.storage.table.StorageMessages.RecordRemoval;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Records commits on workers, so that a rollback of the catalog or of the workers is noticed. */
 public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
@@ -33,13 +37,14 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
    */
   public boolean recordOnAnyWorkers(CatalogState state, RecordHistory request) {
     List<String> nodeIds = listUsableWorkers(state);
-    int copyCount = Objects.requireNonNull(state.placement()).getReplicaCount();
-    List<String> firstIds = nodeIds.stream().limit(copyCount + 1L).toList();
+    Placement placement = Objects.requireNonNull(state.placement());
+    List<String> firstIds = chooseFirstWorkers(nodeIds, placement);
     return Futures.await(
-            sendRecord(firstIds, request, copyCount)
+            sendRecord(firstIds, request, placement::isSingleFailure)
                 .completeOnTimeout(false, TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
         || Futures.await(
-            sendRecord(nodeIds.stream().filter(isUsable).toList(), request, copyCount));
+            sendRecord(
+                nodeIds.stream().filter(isUsable).toList(), request, placement::isSingleFailure));
   }
 
   /** Returns whether {@code changes} together take a load of {@code table} out of the catalog. */
@@ -69,7 +74,7 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
     if (!listUsableWorkers(state).isEmpty()) {
       long version = catalog.commitChanges(List.of(new Change.MarkSingleRecord()));
       RecordHistory marked = new RecordHistory(request.history().withSingleRecord(version));
-      var _ = Futures.await(sendRecord(listUsableWorkers(state), marked, 1));
+      var _ = Futures.await(sendRecord(listUsableWorkers(state), marked, Set::isEmpty));
     }
   }
 
@@ -80,7 +85,7 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
         transport.callAll(listUsableWorkers(state), request);
     var _ =
         Futures.await(
-            countCopies(replies, Objects.requireNonNull(state.placement()).getReplicaCount()));
+            countCopies(replies, Objects.requireNonNull(state.placement())::isSingleFailure));
     // Each worker that is named can reveal a restore by itself. The leader adds the others later.
     Futures.awaitQuietly(replies.values(), STRAGGLER_TIMEOUT);
     List<String> nodeIds =
@@ -93,6 +98,16 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
     }
   }
 
+  /** Prefers workers of different failure domains. */
+  private static List<String> chooseFirstWorkers(List<String> nodeIds, Placement placement) {
+    Map<String, String> firstIdsByDomain = new LinkedHashMap<>();
+    nodeIds.forEach(id -> firstIdsByDomain.putIfAbsent(placement.getFailureDomain(id), id));
+    return Stream.concat(firstIdsByDomain.values().stream(), nodeIds.stream())
+        .distinct()
+        .limit(placement.getReplicaCount() + 1L)
+        .toList();
+  }
+
   private List<String> listUsableWorkers(CatalogState state) {
     Placement placement = Objects.requireNonNull(state.placement());
     return placement.getNodeIds().stream()
@@ -102,23 +117,28 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
   }
 
   private CompletableFuture<Boolean> sendRecord(
-      List<String> nodeIds, Request<Void> request, int copyCount) {
-    return countCopies(transport.callAll(nodeIds, request), copyCount);
+      List<String> nodeIds, Request<Void> request, Predicate<Set<String>> isInsufficient) {
+    return countCopies(transport.callAll(nodeIds, request), isInsufficient);
   }
 
   /**
-   * Completes with true once {@code copyCount} calls have succeeded, or else when all have ended.
+   * Completes with true once the workers whose calls have succeeded suffice, or else when all calls
+   * have ended.
    */
   private static CompletableFuture<Boolean> countCopies(
-      Map<String, CompletableFuture<Void>> calls, int copyCount) {
-    AtomicInteger missingCount = new AtomicInteger(copyCount);
+      Map<String, CompletableFuture<Void>> calls, Predicate<Set<String>> isInsufficient) {
+    Set<String> recordedIds = ConcurrentHashMap.newKeySet();
     CompletableFuture<Boolean> isRecorded = new CompletableFuture<>();
+    Consumer<String> addRecord =
+        nodeId -> {
+          recordedIds.add(nodeId);
+          if (!isInsufficient.test(Set.copyOf(recordedIds))) {
+            isRecorded.complete(true);
+          }
+        };
     CompletableFuture<?>[] replies =
-        calls.values().stream()
-            .map(
-                reply ->
-                    reply.thenApply(
-                        _ -> missingCount.decrementAndGet() == 0 && isRecorded.complete(true)))
+        calls.entrySet().stream()
+            .map(call -> call.getValue().thenRun(() -> addRecord.accept(call.getKey())))
             .toArray(CompletableFuture[]::new);
     var _ = CompletableFuture.allOf(replies).handle((_, _) -> isRecorded.complete(false));
     return isRecorded;

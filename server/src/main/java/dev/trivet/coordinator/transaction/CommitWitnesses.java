@@ -2,6 +2,7 @@ package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Placement;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
@@ -25,8 +26,9 @@ import java.util.stream.Collectors;
 
 /**
  * Delays the acknowledgment of a committed entry until it rests on more than a Raft quorum, whose
- * disks can be rolled back together. Either two workers have recorded it, and reveal a catalog that
- * lacks it, or all coordinators have it, so that one is left to restore it.
+ * disks can be rolled back together. Either two workers that are no {@linkplain
+ * Placement#isSingleFailure single failure} have recorded it, and reveal a catalog that lacks it,
+ * or all coordinators have it, so that one is left to restore it.
  */
 final class CommitWitnesses {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
@@ -128,9 +130,11 @@ final class CommitWitnesses {
           holderIds.stream()
               .filter(nodeId -> !state.foreignNodeIds().contains(nodeId))
               .collect(Collectors.toMap(nodeId -> nodeId, _ -> request));
+      Set<String> recordedIds =
+          WorkerReplies.callWorkers(transport, membership, requests).responses().keySet();
+      Placement placement = Objects.requireNonNull(state.placement());
       isOnWorkers =
-          WorkerReplies.callWorkers(transport, membership, requests).responses().size()
-                  >= Objects.requireNonNull(state.placement()).getReplicaCount()
+          !placement.isSingleFailure(recordedIds)
               || recorder.recordOnAnyWorkers(catalog.getLocalState(), request);
       if (!isOnWorkers) {
         recorder.markSingleRecord(catalog, request);

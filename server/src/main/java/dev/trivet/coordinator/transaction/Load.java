@@ -65,11 +65,14 @@ public final class Load {
     stageRows(summary);
   }
 
-  /** Returns whether a host is {@code catching_up} until this load is sealed and copied to it. */
-  public boolean isAwaitedByHost() {
-    return !new HostSeparation(
+  /**
+   * Returns whether a failure domain is {@code catching_up} until this load is sealed and copied to
+   * it.
+   */
+  public boolean isAwaitedByDomain() {
+    return !new DomainSeparation(
             getLocalPlacement(),
-            HostSeparation.collectHosts(transactions.getMembership().getUpWorkers()))
+            DomainSeparation.describeWorkers(transactions.getMembership().getUpWorkers()))
         .findTargets(getTarget().replicaMap())
         .isEmpty();
   }

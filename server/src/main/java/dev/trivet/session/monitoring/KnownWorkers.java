@@ -26,25 +26,26 @@ final class KnownWorkers {
     catalog.replicaMaps().values().stream()
         .flatMap(map -> map.nodeIds().stream())
         .distinct()
-        .forEach(nodeId -> workers.put(nodeId, createDownStatus(nodeId, "", 0)));
+        .forEach(
+            nodeId -> workers.put(nodeId, createDownStatus(new Placement.Node(nodeId, "", 0))));
     Placement placement = catalog.placement();
     if (placement != null) {
       for (Placement.Node node : placement.nodes()) {
-        workers.put(node.nodeId(), createDownStatus(node.nodeId(), node.host(), node.diskCount()));
+        workers.put(node.nodeId(), createDownStatus(node));
       }
     }
     services.membership().getWorkers().forEach(worker -> workers.put(worker.getNodeId(), worker));
     return List.copyOf(workers.values());
   }
 
-  private static WorkerStatus createDownStatus(String nodeId, String host, int diskCount) {
+  private static WorkerStatus createDownStatus(Placement.Node node) {
     return new WorkerStatus(
-        new NodeAddress(nodeId, host, 0),
+        new NodeAddress(node.nodeId(), node.host(), 0, node.rack()),
         /* incarnation= */ 0,
         /* followsCrash= */ false,
         NodeState.DOWN,
         /* laneCount= */ 0,
-        diskCount,
+        node.diskCount(),
         /* memoryBytes= */ 0,
         new NodeRates(List.of(), 0, 0),
         /* degradedResources= */ Set.of());

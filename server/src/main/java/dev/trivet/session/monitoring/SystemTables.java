@@ -13,8 +13,8 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.coordinator.maintenance.RetiringWorkers;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
-import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeMessages.ClusterStatus;
 import dev.trivet.node.NodeMessages.GetStatus;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgcatalog.CatalogRow;
@@ -28,6 +28,7 @@ import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.storage.statistics.ColumnStatistics;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableLayout;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collections;
@@ -38,15 +39,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Supplies the system tables with one statement's view of the session and the cluster. */
 public record SystemTables(StatementContext context) implements CatalogSource {
-  private static final long STATUS_TIMEOUT_MILLIS = 1000;
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
 
   @Override
   public CatalogSnapshot getSnapshot() {
@@ -93,6 +95,7 @@ public record SystemTables(StatementContext context) implements CatalogSource {
       case "nodes" ->
           Stream.concat(
               describeCoordinators(session.getServices()), describeWorkers(session.getServices()));
+      case "placement_warnings" -> describePlacementWarnings(session.getServices());
       case "worker_usage" -> WorkerUsageTable.readRows(session.getServices());
       case "queries" ->
           session
@@ -152,26 +155,54 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("source", value.equals(setting.defaultValue()) ? "default" : "session");
   }
 
-  private static Stream<CatalogRow> describeCoordinators(Services services) {
-    return Futures.awaitAll(
+  private static Stream<CatalogRow> describePlacementWarnings(Services services) {
+    Map<String, ClusterStatus> statuses = fetchStatuses(services);
+    List<NodeAddress> addresses =
         services.coordinators().stream()
-            .map(address -> describeCoordinator(address, services.transport()))
-            .toList())
-        .stream();
+            .filter(address -> statuses.containsKey(address.nodeId()))
+            .map(
+                address ->
+                    address.withRack(Objects.requireNonNull(statuses.get(address.nodeId())).rack()))
+            .toList();
+    List<WorkerStatus> workers = KnownWorkers.listWorkers(services);
+    return Stream.concat(
+            RackWarnings.checkCoordinators(
+                services.coordinators().size(),
+                addresses,
+                workers.stream().map(WorkerStatus::address).toList())
+                .stream(),
+            RackWarnings.checkWorkers(services).stream())
+        .map(message -> new CatalogRow().setValue("message", message));
   }
 
-  private static CompletableFuture<CatalogRow> describeCoordinator(
-      NodeAddress address, Transport transport) {
-    return transport
-        .call(address.nodeId(), new GetStatus())
-        .orTimeout(STATUS_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-        .thenApply(
-            status ->
-                describeNode(address, "coordinator", status.state())
-                    .setValue("is_leader", status.leader())
-                    .setValue("declared_failure_count", status.declaredFailureCount())
-                    .setValue("stall_count", status.stallCount()))
-        .exceptionally(_ -> describeNode(address, "coordinator", NodeState.UNREACHABLE));
+  /** Returns the statuses of the coordinators that answer in time. */
+  private static Map<String, ClusterStatus> fetchStatuses(Services services) {
+    Map<String, CompletableFuture<ClusterStatus>> calls =
+        services
+            .transport()
+            .callAll(
+                services.coordinators().stream().map(NodeAddress::nodeId).toList(),
+                new GetStatus());
+    Futures.awaitQuietly(calls.values(), STATUS_TIMEOUT);
+    return calls.entrySet().stream()
+        .filter(call -> call.getValue().state() == Future.State.SUCCESS)
+        .collect(Collectors.toMap(Map.Entry::getKey, call -> call.getValue().resultNow()));
+  }
+
+  private static Stream<CatalogRow> describeCoordinators(Services services) {
+    Map<String, ClusterStatus> statuses = fetchStatuses(services);
+    return services.coordinators().stream()
+        .map(address -> describeCoordinator(address, statuses.get(address.nodeId())));
+  }
+
+  private static CatalogRow describeCoordinator(
+      NodeAddress address, @Nullable ClusterStatus status) {
+    return status == null
+        ? describeNode(address, "coordinator", NodeState.UNREACHABLE)
+        : describeNode(address.withRack(status.rack()), "coordinator", status.state())
+            .setValue("is_leader", status.leader())
+            .setValue("declared_failure_count", status.declaredFailureCount())
+            .setValue("stall_count", status.stallCount());
   }
 
   private static CatalogRow describeNode(NodeAddress address, String role, NodeState state) {
@@ -179,6 +210,7 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("node_id", address.nodeId())
         .setValue("role", role)
         .setValue("host", address.host())
+        .setValue("rack", address.rack())
         .setValue("port", address.port())
         .setValue("state", formatName(state));
   }

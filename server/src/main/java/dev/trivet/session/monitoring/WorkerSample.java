@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record WorkerSample(
     String nodeId,
+    @Nullable String rack,
     boolean up,
     boolean degraded,
     double coreCount,
@@ -44,6 +45,7 @@ public record WorkerSample(
             (counters, _) ->
                 new WorkerSample(
                     worker.getNodeId(),
+                    worker.address().rack(),
                     worker.isUp(),
                     worker.isDegraded(),
                     worker.rates().coreCount(),

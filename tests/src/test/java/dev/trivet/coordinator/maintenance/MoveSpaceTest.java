@@ -427,7 +427,11 @@ class MoveSpaceTest {
   private boolean needsRepair(long loadId, int bucket) {
     return files.stream()
             .filter(file -> file.loadId == loadId && file.buckets.contains(bucket))
-            .map(file -> placement.hasSeveralHosts() ? placement.getHost(file.nodeId) : file.nodeId)
+            .map(
+                file ->
+                    placement.hasSeveralDomains()
+                        ? placement.getFailureDomain(file.nodeId)
+                        : file.nodeId)
             .distinct()
             .count()
         < 2;
@@ -483,12 +487,10 @@ class MoveSpaceTest {
     }
     loadsByNode.keySet().removeAll(downIds);
     replies.keySet().removeAll(downIds);
-    Map<String, String> hostsByNode = new HashMap<>();
-    replies
-        .keySet()
-        .forEach(
-            id -> hostsByNode.put(id, placement.isMember(id) ? placement.getHost(id) : "host"));
-    return new ClusterInventory(loadsByNode, replies, Map.of(), hostsByNode);
+    Map<String, Placement.Node> nodesById = new HashMap<>();
+    replies.keySet().forEach(id -> nodesById.put(id, new Placement.Node(id, "host", 1)));
+    placement.nodes().forEach(node -> nodesById.replace(node.nodeId(), node));
+    return new ClusterInventory(loadsByNode, replies, Map.of(), nodesById);
   }
 
   private LoadInventory describeLoad(String nodeId, long loadId) {
