@@ -51,6 +51,7 @@ class NodeConfigTest {
           w   | listen_host = '192.0.2.1'   | tls.certificate_file is missing; expected a PEM file
           w   | port = = 1                  | line 2: invalid TOML
           c   | admin_password_file = 'p'   | worker_count is missing; expected an integer
+          w   | rack = 'row 1'              | rack = "row 1"; expected at most 63 letters
           a/b | port = 1                    | node_id = "a/b"; expected at most 63 letters
           """)
   void errorNamesKeyValueAndExpectation(String nodeId, String line, String expectedMessage) {

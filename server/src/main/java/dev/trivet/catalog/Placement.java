@@ -242,6 +242,19 @@ public record Placement(
     return isLessSafe ? chosen : substituted;
   }
 
+  /**
+   * Returns the first worker after {@code index} in the ring {@code nodeIds} that is in another
+   * failure domain, or else the next one.
+   */
+  public String chooseMirror(List<String> nodeIds, int index) {
+    int candidateCount = hasSeveralDomains() ? nodeIds.size() - 1 : 0;
+    return IntStream.rangeClosed(1, candidateCount)
+        .mapToObj(offset -> nodeIds.get((index + offset) % nodeIds.size()))
+        .filter(nodeId -> !isInOneDomain(List.of(nodeIds.get(index), nodeId)))
+        .findFirst()
+        .orElse(nodeIds.get((index + 1) % nodeIds.size()));
+  }
+
   private int findIndex(String nodeId) {
     return Collections.binarySearch(nodes, new Node(nodeId, "", 0), NODE_ORDER);
   }

@@ -113,17 +113,7 @@ class PlacementTest {
                         .count())
             .sum();
     long minMoveCount = countSharedBuckets(unlabeled, rackCount);
-    System.out.println(
-        "MOVES "
-            + workerCount
-            + " "
-            + rackCount
-            + " "
-            + hostCount
-            + ": "
-            + moveCount
-            + " of "
-            + minMoveCount);
+
     assertThat(moveCount).isBetween(minMoveCount, minMoveCount + minMoveCount / 20 + 3);
   }
 
@@ -179,6 +169,13 @@ class PlacementTest {
                     index -> new Node("" + index, "host", 1, racks.substring(index, index + 1)))
                 .toList());
     assertThat(placement.isSingleFailure(List.of("0", "1"))).isEqualTo(expected);
+  }
+
+  @Test
+  void mirrorIsTheNextWorkerOfAnotherRack() {
+    Placement placement = Placement.create(assignRacks(createNodes(6, _ -> "host"), 3));
+    assertThat(placement.chooseMirror(List.of("1", "0", "3"), 1)).isEqualTo("1");
+    assertThat(placement.chooseMirror(List.of("0", "3"), 0)).isEqualTo("3");
   }
 
   @Test

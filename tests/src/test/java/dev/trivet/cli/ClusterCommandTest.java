@@ -49,6 +49,7 @@ class ClusterCommandTest {
   private static final String PROFILE =
       """
       coordinator_count = 1
+      rack_count = 3
       [[workers]]
       count = 3
       disk_bytes_per_second = 1_600_000
@@ -102,7 +103,13 @@ class ClusterCommandTest {
     assertThat(coordinator.required("is_leader").asBoolean()).isTrue();
     JsonNode worker = status.required("nodes").get(1);
     assertThat(worker.propertyNames())
-        .containsExactly("node_id", "role", "pid", "state", "data_directories");
+        .containsExactly("node_id", "role", "rack", "pid", "state", "data_directories");
+    assertThat(status.findValuesAsString("rack"))
+        .containsExactly("rack-0", "rack-0", "rack-1", "rack-2");
+    assertThat(status.required("warnings").valueStream().map(JsonNode::asString))
+        .singleElement()
+        .asString()
+        .contains("coordinators are not spread over three racks");
     assertThat(
             ProcessHandle.of(worker.required("pid").asLong())
                 .orElseThrow()

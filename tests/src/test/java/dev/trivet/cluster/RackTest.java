@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
+import dev.trivet.coordinator.transaction.CommitRecorder;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.table.StorageMessages.RecordHistory;
 import dev.trivet.storage.write.WriteSummary;
 import java.sql.SQLException;
 import java.util.List;
@@ -133,6 +135,13 @@ class RackTest extends LoadFixture {
     assertThat(listLostNodes()).hasSize(3).noneMatch(cluster::isRunning);
   }
 
+  @Test
+  void workersOfOneRackDoNotSufficeToRecordACommit() {
+    startLabeledCluster(InProcessOptions.ofWorkers(6));
+    assertThat(recordHistory(Set.of("worker-0", "worker-3"))).isFalse();
+    assertThat(recordHistory(Set.of("worker-0", "worker-4"))).isTrue();
+  }
+
   @Override
   void startCluster(InProcessOptions options) {
     cluster = InProcessCluster.start(directory, options);
@@ -143,6 +152,12 @@ class RackTest extends LoadFixture {
     cluster.getWorkerIds().forEach(nodeId -> restartInRack(nodeId, getRack(nodeId)));
     waitUntil("the placement has racks", () -> getPlacement().usesRacks());
     commitLoad(0);
+  }
+
+  private boolean recordHistory(Set<String> workerIds) {
+    CatalogState state = getState();
+    return new CommitRecorder(cluster.getNode(COORDINATOR).getTransport(), workerIds::contains)
+        .recordOnAnyWorkers(state, new RecordHistory(state.history()));
   }
 
   private void restartInRack(String nodeId, String rack) {

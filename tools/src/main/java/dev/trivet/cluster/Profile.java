@@ -1,6 +1,5 @@
 package dev.trivet.cluster;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.trivet.columnar.SqlState;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hardware that a local cluster stands in for.
@@ -101,8 +101,7 @@ public record Profile(
   /**
    * Returns the rack of the worker or coordinator {@code nodeIndex}. Both are dealt round-robin.
    */
-  @Nullable
-  String getRack(int nodeIndex) {
+  @Nullable String getRack(int nodeIndex) {
     return rackCount == 0 ? null : "rack-" + nodeIndex % rackCount;
   }
 

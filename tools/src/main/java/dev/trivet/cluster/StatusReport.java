@@ -18,14 +18,14 @@ public record StatusReport(
     List<NodeStatus> nodes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
   /**
-   * One node. Only a local one has {@code pid}, only one beyond 127.0.0.1 has {@code host}, and
-   * only a coordinator has {@code sqlPort} and {@code leader}.
+   * One node. Only a local one has {@code pid}, only one beyond 127.0.0.1 has {@code host}, only a
+   * labeled one has {@code rack}, and only a coordinator has {@code sqlPort} and {@code leader}.
    */
   public record NodeStatus(
       String nodeId,
       String role,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String host,
-      @Nullable String rack,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String rack,
       @Nullable Long pid,
       NodeState state,
       List<String> dataDirectories,

@@ -2,6 +2,7 @@ package dev.trivet.coordinator.query;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.trivet.catalog.Placement;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
@@ -54,13 +55,15 @@ final class CrashCounter {
   }
 
   private final QueryRunner runner;
+  private final Placement placement;
   private final Set<Long> seenIncarnations = new HashSet<>();
   private final List<WorkerStatus> suspects = new ArrayList<>();
   private final List<Crash> crashes = new ArrayList<>();
   private int runCount;
   private boolean holdsSuspectLock;
 
-  CrashCounter(QueryRunner runner) {
+  CrashCounter(QueryRunner runner, Placement placement) {
+    this.placement = placement;
     this.runner = runner;
   }
 
@@ -156,7 +159,22 @@ final class CrashCounter {
   }
 
   private long countRuns(Predicate<Crash> isCounted) {
-    return crashes.stream().filter(isCounted).map(Crash::run).distinct().count();
+    long count = crashes.stream().filter(isCounted).map(Crash::run).distinct().count();
+    return isDomainFailure() ? Math.min(count, 1) : count;
+  }
+
+  /**
+   * Returns whether the loss of one rack or host, whose workers exit one by one, explains all
+   * exits.
+   */
+  private boolean isDomainFailure() {
+    return placement.hasSeveralDomains()
+        && crashes.stream().noneMatch(Crash::isConfirmed)
+        && placement.isInOneDomain(
+            crashes.stream()
+                .filter(Crash::hasExited)
+                .map(crash -> crash.worker.getNodeId())
+                .toList());
   }
 
   private void reviewCrashes() {

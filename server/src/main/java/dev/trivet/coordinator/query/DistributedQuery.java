@@ -54,7 +54,7 @@ final class DistributedQuery {
     this.queryId = queryId;
     long startNanos = runner.clock.getNanoTime();
     selector = new WorkerSelector(runner.membership, runner.stalls, failures, request);
-    crashes = new CrashCounter(runner);
+    crashes = new CrashCounter(runner, request.snapshot().getPlacement());
     resources = runner.diagnoser.callWithConfirmedView(this::selectResources);
     OptimizedPlan plan = runner.optimize(request, resources.workers());
     profiler = new QueryProfiler(runner.clock, request, plan, resources.workers(), startNanos);

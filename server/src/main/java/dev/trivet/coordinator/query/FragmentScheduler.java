@@ -3,6 +3,7 @@ package dev.trivet.coordinator.query;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import dev.trivet.catalog.Placement;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.optimizer.search.FragmentGraph;
 import dev.trivet.plan.Fragment;
@@ -66,15 +67,15 @@ final class FragmentScheduler {
     return inputs;
   }
 
-  /** Returns for each task the next worker in the layout, or nothing if it has only one. */
-  List<String> chooseMirrors() {
+  /** Returns the mirror of each task, or nothing if the layout has only one worker. */
+  List<String> chooseMirrors(Placement placement) {
     List<String> nodeIds = layout.taskNodeIds().stream().distinct().toList();
     if (nodeIds.size() == 1) {
       return List.of();
     }
     Map<String, String> successors = new HashMap<>();
     for (int i = 0; i < nodeIds.size(); i++) {
-      successors.put(nodeIds.get(i), nodeIds.get((i + 1) % nodeIds.size()));
+      successors.put(nodeIds.get(i), placement.chooseMirror(nodeIds, i));
     }
     return layout.taskNodeIds().stream().map(successors::get).toList();
   }

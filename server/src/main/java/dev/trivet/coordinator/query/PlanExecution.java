@@ -200,7 +200,9 @@ final class PlanExecution {
     if (ranges == null) {
       return null;
     }
-    CheckpointSpec spec = ranges.beginAttempt(layout, scheduler.chooseMirrors(), runner::createId);
+    CheckpointSpec spec =
+        ranges.beginAttempt(
+            layout, scheduler.chooseMirrors(request.snapshot().getPlacement()), runner::createId);
     startedRangeIds.addAll(spec.rangeIds());
     ranges.getRunningRanges().forEach(range -> runner.runningRanges.put(range.rangeId, range));
     return spec;
@@ -251,7 +253,9 @@ final class PlanExecution {
         scheduler.getLayout(),
         resources.tables().find(fragment.root()),
         scheduler.getInputs(fragment),
-        fragment.mirrored() && !isLast ? scheduler.chooseMirrors() : List.of(),
+        fragment.mirrored() && !isLast
+            ? scheduler.chooseMirrors(request.snapshot().getPlacement())
+            : List.of(),
         beginCheckpoints(fragment, resources.workers()),
         isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
