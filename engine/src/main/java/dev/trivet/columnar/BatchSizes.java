@@ -11,7 +11,7 @@ public final class BatchSizes {
     long bytes = 0;
     for (Vector column : batch.columns()) {
       if (column instanceof BytesVector flat) {
-        bytes += flat.offsets()[batch.rowCount()] - flat.offsets()[0];
+        bytes += flat.getMaxBytes(batch.rowCount());
       } else if (column instanceof DictionaryVector coded) {
         bytes += (long) batch.rowCount() * coded.dictionary().maxEntryBytes();
       }

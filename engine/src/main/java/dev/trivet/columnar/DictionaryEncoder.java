@@ -45,7 +45,7 @@ public final class DictionaryEncoder {
     return codes;
   }
 
-  private static void translate(long[] input, long[] translation, long[] output, int rowCount) {
+  static void translate(long[] input, long[] translation, long[] output, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       output[row] = translation[(int) input[row]];
     }

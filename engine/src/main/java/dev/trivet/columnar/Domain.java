@@ -14,16 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param values for a byte string type, all possible values in ascending order, or null if they are
  *     unknown or exceed {@link #MAX_VALUE_COUNT} or {@link #MAX_VALUE_BYTES}
  * @param digits for a stored NUMERIC, the bounds of its digit counts, or null if they are unknown
+ * @param pattern for short byte strings without {@code values}, a bound of their bytes, or null
  */
 public record Domain(
     boolean nullable,
     long minimum,
     long maximum,
     @Nullable List<Bytes> values,
-    @Nullable Digits digits) {
+    @Nullable Digits digits,
+    @Nullable StringPattern pattern) {
   public static final int MAX_VALUE_COUNT = 256;
   public static final int MAX_VALUE_BYTES = 8192;
-  public static final Domain ANY = new Domain(true, Long.MIN_VALUE, Long.MAX_VALUE, null, null);
+  public static final Domain ANY =
+      new Domain(true, Long.MIN_VALUE, Long.MAX_VALUE, null, null, null);
 
   /** The most digits before the decimal point, and the range of the digit counts after it. */
   public record Digits(int integerDigits, int minScale, int maxScale) {
@@ -42,23 +45,30 @@ public record Domain(
   }
 
   public static Domain ofRange(boolean nullable, long minimum, long maximum) {
-    return new Domain(nullable, minimum, maximum, null, null);
+    return new Domain(nullable, minimum, maximum, null, null, null);
   }
 
-  /** Returns the domain of distinct, ascending {@code values}, unbounded if there are too many. */
+  /** Returns the domain of distinct, ascending {@code values}: a pattern if there are too many. */
   public static Domain ofValues(boolean nullable, List<Bytes> values) {
     boolean fits =
         values.size() <= MAX_VALUE_COUNT
             && values.stream().mapToLong(value -> value.data().length).sum() <= MAX_VALUE_BYTES;
-    return new Domain(nullable, Long.MIN_VALUE, Long.MAX_VALUE, fits ? values : null, null);
+    return fits
+        ? new Domain(nullable, Long.MIN_VALUE, Long.MAX_VALUE, values, null, null)
+        : ofPattern(nullable, findPattern(values));
+  }
+
+  /** Returns the domain of the strings of {@code pattern}, or of all strings if it is null. */
+  public static Domain ofPattern(boolean nullable, @Nullable StringPattern pattern) {
+    return new Domain(nullable, Long.MIN_VALUE, Long.MAX_VALUE, null, null, pattern);
   }
 
   public Domain withNullable(boolean newNullable) {
-    return new Domain(newNullable, minimum, maximum, values, digits);
+    return new Domain(newNullable, minimum, maximum, values, digits, pattern);
   }
 
   public Domain withDigits(Digits newDigits) {
-    return new Domain(nullable, minimum, maximum, values, newDigits);
+    return new Domain(nullable, minimum, maximum, values, newDigits, pattern);
   }
 
   /** Returns a domain that contains this one and {@code other}. */
@@ -76,6 +86,15 @@ public record Domain(
       merged.addAll(other.values);
       return ofValues(anyNullable, List.copyOf(merged));
     }
+    StringPattern first = values == null ? pattern : findPattern(values);
+    StringPattern second = other.values == null ? other.pattern : findPattern(other.values);
+    if (first != null && second != null) {
+      return ofPattern(anyNullable, first.union(second));
+    }
     return ofRange(anyNullable, Math.min(minimum, other.minimum), Math.max(maximum, other.maximum));
+  }
+
+  private static @Nullable StringPattern findPattern(List<Bytes> values) {
+    return StringPattern.find(Dictionary.of(values).entries(), values.size());
   }
 }

@@ -27,6 +27,9 @@ public final class KeyHasher {
   private long[] hashes = new long[0];
   private long[] scratch = new long[0];
 
+  /** For each key, the buffer in which packed strings are expanded. */
+  private final long[][][] byteWords;
+
   /** Creates a hasher of the batch columns at {@code columnIndexes}, which have {@code types}. */
   public KeyHasher(List<DataType> types, int[] columnIndexes) {
     this.types = types;
@@ -34,6 +37,7 @@ public final class KeyHasher {
     dictionaries = new Dictionary[columnIndexes.length];
     dictionaryHashes = new long[columnIndexes.length][];
     dictionaryRowCounts = new long[columnIndexes.length];
+    byteWords = new long[columnIndexes.length][0][];
   }
 
   /** Returns the bucket of a hash. Buckets are hash ranges: doubling the count splits each one. */
@@ -106,7 +110,7 @@ public final class KeyHasher {
         output[row] = entryHashes[(int) coded.codes()[row]];
       }
     } else {
-      hashStrings((ByteStringVector) vector, rowCount, output);
+      hashStrings(key, (ByteStringVector) vector, rowCount, output);
     }
     for (int row = 0; nulls != null && row < rowCount; row++) {
       output[row] = nulls[row] ? NULL_VALUE : output[row];
@@ -128,12 +132,41 @@ public final class KeyHasher {
     }
     if (previousRowCount < dictionary.size()) {
       dictionaryHashes[key] = new long[dictionary.size()];
-      hashStrings(dictionary.entries(), dictionary.size(), dictionaryHashes[key]);
+      hashStrings(key, dictionary.entries(), dictionary.size(), dictionaryHashes[key]);
     }
     return true;
   }
 
-  private static void hashStrings(ByteStringVector strings, int rowCount, long[] output) {
+  /** Computes {@link #hashBytes} of strings of one {@code length} from their big-endian words. */
+  private static void hashWords(long[][] words, int length, int rowCount, long[] output) {
+    Arrays.fill(output, 0, rowCount, length);
+    for (int word = 0; word < length / Long.BYTES; word++) {
+      reverseBytes(words[word], rowCount);
+      combine(output, words[word], rowCount);
+    }
+    long[] tails = words[length / Long.BYTES];
+    // Two shifts, because a distance of 64 would count as 0.
+    int halfShift = 4 * (Long.BYTES - length % Long.BYTES);
+    for (int row = 0; row < rowCount; row++) {
+      tails[row] = tails[row] >>> halfShift >>> halfShift;
+    }
+    combine(output, tails, rowCount);
+  }
+
+  private static void reverseBytes(long[] words, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      words[row] = Long.reverseBytes(words[row]);
+    }
+  }
+
+  private void hashStrings(int key, ByteStringVector strings, int rowCount, long[] output) {
+    PackedStrings packed = strings instanceof BytesVector flat ? flat.getPacked() : null;
+    if (packed != null && packed.layout().hasFixedLength()) {
+      byteWords[key] =
+          packed.layout().getExpander().translate(packed.words(), rowCount, byteWords[key]);
+      hashWords(byteWords[key], packed.layout().getMaxLength(), rowCount, output);
+      return;
+    }
     byte[] data = strings.data();
     for (int row = 0; row < rowCount; row++) {
       output[row] = hashBytes(data, strings.getStart(row), strings.getEnd(row));

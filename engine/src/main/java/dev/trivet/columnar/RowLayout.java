@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * as possible. Exchanges, hash tables and group keys then move words, not columns.
  *
  * <p>A long is stored as its distance from the domain's minimum, and a string as its index in the
- * domain's value list. A byte string without a value list stays a column of its own. A nullable
- * field has one more bit, and all-zero value bits when NULL, so equal rows have equal words.
+ * domain's value list, or else as the words of its pattern. Any other byte string stays a column of
+ * its own. A nullable field has one more bit, and all-zero value bits when NULL, so equal rows have
+ * equal words.
  */
 public final class RowLayout {
   /** A run of bits within one word. With no bits, it has no word. */
@@ -26,14 +27,16 @@ public final class RowLayout {
   /**
    * Where one field is stored.
    *
+   * @param values the value's bits: one range, or one for each word of {@code pattern}
    * @param stringIndex the index among the unpacked string columns, or -1 if the field is packed
    */
   record Slot(
       Field field,
-      BitRange value,
+      List<BitRange> values,
       BitRange nullFlag,
       long base,
       @Nullable Dictionary dictionary,
+      @Nullable PatternLayout pattern,
       int stringIndex) {}
 
   private final List<Slot> slots = new ArrayList<>();
@@ -48,31 +51,45 @@ public final class RowLayout {
   /** Creates a layout that leaves the low {@code reservedBits} of word 0 zero, for the caller. */
   public RowLayout(List<Field> fields, int reservedBits) {
     allocateBits(reservedBits);
-    int[] bitCounts = new int[fields.size() * 2];
+    @Nullable PatternLayout[] patterns = new PatternLayout[fields.size()];
+    // Each field has its value's ranges, and then that of its NULL flag.
+    List<Integer> bitCounts = new ArrayList<>();
+    int[] starts = new int[fields.size() + 1];
     for (int i = 0; i < fields.size(); i++) {
       Field field = fields.get(i);
-      bitCounts[2 * i] = getValueBits(field);
-      bitCounts[2 * i + 1] = isPacked(field) && field.domain().nullable() ? 1 : 0;
+      patterns[i] = createPatternLayout(field);
+      Arrays.stream(getValueBits(field, patterns[i])).forEach(bitCounts::add);
+      bitCounts.add(getNullBits(field));
+      starts[i + 1] = bitCounts.size();
     }
-    BitRange[] ranges = new BitRange[bitCounts.length];
+    BitRange[] ranges = new BitRange[bitCounts.size()];
     // First fit, widest first.
     IntStream.range(0, ranges.length)
         .boxed()
-        .sorted(Comparator.comparingInt(index -> -bitCounts[index]))
-        .forEachOrdered(index -> ranges[index] = allocateBits(bitCounts[index]));
+        .sorted(Comparator.comparingInt(index -> -bitCounts.get(index)))
+        .forEachOrdered(index -> ranges[index] = allocateBits(bitCounts.get(index)));
     for (int i = 0; i < fields.size(); i++) {
-      slots.add(createSlot(fields.get(i), ranges[2 * i], ranges[2 * i + 1]));
+      int flagIndex = starts[i + 1] - 1;
+      List<BitRange> values = List.of(Arrays.copyOfRange(ranges, starts[i], flagIndex));
+      slots.add(createSlot(fields.get(i), values, ranges[flagIndex], patterns[i]));
     }
   }
 
   /** Returns whether the field is stored in words, and not as a string column. */
   public static boolean isPacked(Field field) {
-    return field.type().isLong() || field.domain().values() != null;
+    return field.type().isLong() || field.domain().values() != null || getPattern(field) != null;
   }
 
   /** Returns the bits that a packed field takes, with its NULL flag, and 0 for any other field. */
   public static int getFieldBits(Field field) {
-    return getValueBits(field) + (isPacked(field) && field.domain().nullable() ? 1 : 0);
+    return Arrays.stream(getValueBits(field, createPatternLayout(field))).sum()
+        + getNullBits(field);
+  }
+
+  /** Returns the layout of the field's pattern, or null if it has none. */
+  public static @Nullable PatternLayout createPatternLayout(Field field) {
+    StringPattern pattern = getPattern(field);
+    return pattern == null ? null : new PatternLayout(pattern);
   }
 
   /** Returns the word count, which is 0 if no packed field has more than one possible value. */
@@ -107,7 +124,19 @@ public final class RowLayout {
     return slots;
   }
 
-  private static int getValueBits(Field field) {
+  /** The bytes of numbers align at their ends, so their positions have no small alphabets. */
+  private static @Nullable StringPattern getPattern(Field field) {
+    return field.type().isString() ? field.domain().pattern() : null;
+  }
+
+  private static int getNullBits(Field field) {
+    return isPacked(field) && field.domain().nullable() ? 1 : 0;
+  }
+
+  private static int[] getValueBits(Field field, @Nullable PatternLayout pattern) {
+    if (pattern != null) {
+      return pattern.getWordBits();
+    }
     Domain domain = field.domain();
     List<Bytes> values = domain.values();
     long largestCode;
@@ -116,7 +145,7 @@ public final class RowLayout {
     } else {
       largestCode = values == null ? 0 : Math.max(0, values.size() - 1);
     }
-    return Long.SIZE - Long.numberOfLeadingZeros(largestCode);
+    return new int[] {Long.SIZE - Long.numberOfLeadingZeros(largestCode)};
   }
 
   private BitRange allocateBits(int bitCount) {
@@ -135,15 +164,17 @@ public final class RowLayout {
     return new BitRange(word, wordBits[word] - bitCount, bitCount);
   }
 
-  private Slot createSlot(Field field, BitRange value, BitRange nullFlag) {
-    List<Bytes> values = field.domain().values();
+  private Slot createSlot(
+      Field field, List<BitRange> ranges, BitRange nullFlag, @Nullable PatternLayout pattern) {
+    if (!isPacked(field)) {
+      stringTypes.add(field.type());
+      return new Slot(field, ranges, nullFlag, 0, null, null, stringTypes.size() - 1);
+    }
     if (field.type().isLong()) {
-      return new Slot(field, value, nullFlag, field.domain().minimum(), null, -1);
+      return new Slot(field, ranges, nullFlag, field.domain().minimum(), null, null, -1);
     }
-    if (values != null) {
-      return new Slot(field, value, nullFlag, 0, Dictionary.of(values), -1);
-    }
-    stringTypes.add(field.type());
-    return new Slot(field, value, nullFlag, 0, null, stringTypes.size() - 1);
+    List<Bytes> values = field.domain().values();
+    return new Slot(
+        field, ranges, nullFlag, 0, values == null ? null : Dictionary.of(values), pattern, -1);
   }
 }

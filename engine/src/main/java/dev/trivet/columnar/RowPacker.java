@@ -1,5 +1,7 @@
 package dev.trivet.columnar;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.RowLayout.BitRange;
 import dev.trivet.columnar.RowLayout.Slot;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ public final class RowPacker {
   private final RowLayout layout;
   private final Slot[] slots;
   private final @Nullable DictionaryEncoder[] encoders;
+  private final @Nullable StringPacker[] stringPackers;
   private long[][] words;
   private int capacity;
 
@@ -19,9 +22,12 @@ public final class RowPacker {
     this.layout = layout;
     slots = layout.getSlots().toArray(Slot[]::new);
     encoders = new DictionaryEncoder[slots.length];
+    stringPackers = new StringPacker[slots.length];
     for (int i = 0; i < slots.length; i++) {
       Dictionary dictionary = slots[i].dictionary();
       encoders[i] = dictionary == null ? null : new DictionaryEncoder(dictionary);
+      PatternLayout pattern = slots[i].pattern();
+      stringPackers[i] = pattern == null ? null : new StringPacker(pattern);
     }
     words = new long[layout.getWordCount()][0];
   }
@@ -43,21 +49,28 @@ public final class RowPacker {
     }
     for (int i = 0; i < slots.length; i++) {
       Vector vector = batch.getColumn(i);
-      DictionaryEncoder encoder = encoders[i];
       if (slots[i].stringIndex() >= 0) {
         packed[words.length + slots[i].stringIndex()] = vector;
-      } else if (encoder == null) {
-        packField(slots[i], ((LongVector) vector).values(), vector.nulls(), rowCount);
       } else {
-        long[] codes = encoder.encode((ByteStringVector) vector, rowCount);
-        packField(slots[i], codes, vector.nulls(), rowCount);
+        packField(slots[i], encodeValues(i, vector, rowCount), vector.nulls(), rowCount);
       }
     }
     return new Batch(rowCount, packed);
   }
 
+  /** Returns an array for each of the field's value ranges. */
+  private long[][] encodeValues(int field, Vector vector, int rowCount) {
+    if (vector instanceof LongVector longs) {
+      return new long[][] {longs.values()};
+    }
+    DictionaryEncoder encoder = encoders[field];
+    return encoder == null
+        ? requireNonNull(stringPackers[field]).pack((ByteStringVector) vector, rowCount)
+        : new long[][] {encoder.encode((ByteStringVector) vector, rowCount)};
+  }
+
   /** Loops over NULL flags are not vectorized, and grouping sets make whole batches NULL or not. */
-  private void packField(Slot slot, long[] values, boolean @Nullable [] nulls, int rowCount) {
+  private void packField(Slot slot, long[][] values, boolean @Nullable [] nulls, int rowCount) {
     if (nulls == null
         || rowCount == 0
         || !Arrays.equals(nulls, 1, rowCount, nulls, 0, rowCount - 1)) {
@@ -75,24 +88,31 @@ public final class RowPacker {
     }
   }
 
-  private void packRows(Slot slot, long[] values, boolean @Nullable [] nulls, int rowCount) {
-    BitRange range = slot.value();
+  private void packRows(Slot slot, long[][] values, boolean @Nullable [] nulls, int rowCount) {
+    boolean fits = nulls == null || packNulls(slot.nullFlag(), nulls, rowCount);
+    for (int i = 0; i < values.length; i++) {
+      fits &= packRange(slot.values().get(i), values[i], slot.base(), nulls, rowCount);
+    }
+    if (!fits) {
+      throw new IllegalStateException("a value lies outside the domain of " + slot.field());
+    }
+  }
+
+  /** Returns false if a value does not fit {@code range}. */
+  private boolean packRange(
+      BitRange range, long[] values, long base, boolean @Nullable [] nulls, int rowCount) {
     long usedBits = 0;
     if (range.bitCount() == 0) {
       for (int row = 0; row < rowCount; row++) {
-        usedBits |= nulls != null && nulls[row] ? 0 : values[row] - slot.base();
+        usedBits |= nulls != null && nulls[row] ? 0 : values[row] - base;
       }
     } else if (nulls == null) {
-      usedBits = packValues(values, slot.base(), words[range.word()], range.shift(), rowCount);
+      usedBits = packValues(values, base, words[range.word()], range.shift(), rowCount);
     } else {
       usedBits =
-          packNullableValues(
-              values, nulls, slot.base(), words[range.word()], range.shift(), rowCount);
+          packNullableValues(values, nulls, base, words[range.word()], range.shift(), rowCount);
     }
-    if ((usedBits & ~range.getMask()) != 0
-        || (nulls != null && !packNulls(slot.nullFlag(), nulls, rowCount))) {
-      throw new IllegalStateException("a value lies outside the domain of " + slot.field());
-    }
+    return (usedBits & ~range.getMask()) == 0;
   }
 
   private static long packValues(long[] values, long base, long[] word, int shift, int rowCount) {

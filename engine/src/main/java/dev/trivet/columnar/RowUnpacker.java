@@ -3,19 +3,27 @@ package dev.trivet.columnar;
 import dev.trivet.columnar.RowLayout.BitRange;
 import dev.trivet.columnar.RowLayout.Slot;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Inverts {@link RowPacker}. Strings from a value list become {@link DictionaryVector}s. */
+/**
+ * Inverts {@link RowPacker}. Strings from a value list become {@link DictionaryVector}s, and those
+ * of a pattern stay {@link PackedStrings}.
+ */
 public final class RowUnpacker {
   private final int wordCount;
   private final Slot[] slots;
-  private final long[][] values;
+
+  /** For each field, an array for each of its value ranges. */
+  private final long[][][] values;
+
   private final boolean[][] nulls;
 
   public RowUnpacker(RowLayout layout) {
     wordCount = layout.getWordCount();
     slots = layout.getSlots().toArray(Slot[]::new);
-    values = new long[slots.length][0];
+    values = new long[slots.length][][];
+    Arrays.setAll(values, field -> new long[slots[field].values().size()][0]);
     nulls = new boolean[slots.length][0];
   }
 
@@ -35,21 +43,40 @@ public final class RowUnpacker {
       return packed.getColumn(wordCount + slot.stringIndex());
     }
     int rowCount = packed.rowCount();
-    if (values[field].length < rowCount) {
-      values[field] = HeapAccount.allocateLongs(Math.max(rowCount, values[field].length * 2));
+    long[][] outputs = values[field];
+    for (int i = 0; i < outputs.length; i++) {
+      if (outputs[i].length < rowCount) {
+        outputs[i] = HeapAccount.allocateLongs(Math.max(rowCount, outputs[i].length * 2));
+      }
+      unpackRange(packed, slot.values().get(i), slot.base(), outputs[i]);
     }
-    long[] output = values[field];
-    BitRange range = slot.value();
-    if (range.bitCount() == 0) {
-      Arrays.fill(output, 0, rowCount, slot.base());
-    } else {
-      unpackValues(
-          getWord(packed, range), range.shift(), range.getMask(), slot.base(), output, rowCount);
+    boolean[] nullFlags = unpackNulls(packed, field);
+    PatternLayout pattern = slot.pattern();
+    if (pattern != null) {
+      return new BytesVector(new PackedStrings(pattern, outputs, rowCount), nullFlags);
     }
     Dictionary dictionary = slot.dictionary();
     return dictionary == null
-        ? new LongVector(output, unpackNulls(packed, field))
-        : new DictionaryVector(output, dictionary, unpackNulls(packed, field));
+        ? new LongVector(outputs[0], nullFlags)
+        : new DictionaryVector(outputs[0], dictionary, nullFlags);
+  }
+
+  /** Returns an unpacked {@code field} with other NULL flags. It must not be a string column. */
+  public static Vector replaceNulls(Vector field, boolean[] nulls) {
+    return switch (field) {
+      case LongVector longs -> new LongVector(longs.values(), nulls);
+      case DictionaryVector coded -> new DictionaryVector(coded.codes(), coded.dictionary(), nulls);
+      case BytesVector flat -> new BytesVector(Objects.requireNonNull(flat.getPacked()), nulls);
+    };
+  }
+
+  private static void unpackRange(Batch packed, BitRange range, long base, long[] output) {
+    int rowCount = packed.rowCount();
+    if (range.bitCount() == 0) {
+      Arrays.fill(output, 0, rowCount, base);
+    } else {
+      unpackValues(getWord(packed, range), range.shift(), range.getMask(), base, output, rowCount);
+    }
   }
 
   private static void unpackValues(
@@ -75,7 +102,7 @@ public final class RowUnpacker {
       return null;
     }
     if (nulls[field].length < rowCount) {
-      nulls[field] = new boolean[values[field].length];
+      nulls[field] = new boolean[values[field][0].length];
     }
     boolean[] output = nulls[field];
     for (int row = 0; row < rowCount; row++) {

@@ -2,9 +2,11 @@ package dev.trivet.columnar;
 
 import org.jspecify.annotations.Nullable;
 
-/** Copies selected rows of a vector into reused arrays, and keeps dictionary encoding. */
+/**
+ * Copies selected rows of a vector into reused arrays, and keeps dictionary encoding and packing.
+ */
 public final class VectorGatherer {
-  private long[] values = new long[0];
+  private long[][] words = {new long[0]};
   private boolean[] nulls = new boolean[0];
   private @Nullable BytesVectorBuilder strings;
 
@@ -13,13 +15,18 @@ public final class VectorGatherer {
     return switch (source) {
       case LongVector longs ->
           new LongVector(
-              gatherLongs(longs.values(), rows, count), gatherNulls(source, rows, count));
+              gatherLongs(0, longs.values(), rows, count), gatherNulls(source, rows, count));
       case DictionaryVector coded ->
           new DictionaryVector(
-              gatherLongs(coded.codes(), rows, count),
+              gatherLongs(0, coded.codes(), rows, count),
               coded.dictionary(),
               gatherNulls(source, rows, count));
       case BytesVector flat -> {
+        PackedStrings packed = flat.getPacked();
+        if (packed != null) {
+          yield new BytesVector(
+              gatherPacked(packed, rows, count), gatherNulls(source, rows, count));
+        }
         if (strings == null) {
           strings = new BytesVectorBuilder();
         }
@@ -30,11 +37,22 @@ public final class VectorGatherer {
     };
   }
 
-  private long[] gatherLongs(long[] input, int[] rows, int count) {
-    if (values.length < count) {
-      values = HeapAccount.allocateLongs(Math.max(count, values.length * 2));
+  private PackedStrings gatherPacked(PackedStrings source, int[] rows, int count) {
+    long[][] output = new long[source.words().length][];
+    if (words.length < output.length) {
+      words = new long[output.length][0];
     }
-    long[] output = values;
+    for (int word = 0; word < output.length; word++) {
+      output[word] = gatherLongs(word, source.words()[word], rows, count);
+    }
+    return new PackedStrings(source.layout(), output, count);
+  }
+
+  private long[] gatherLongs(int word, long[] input, int[] rows, int count) {
+    if (words[word].length < count) {
+      words[word] = HeapAccount.allocateLongs(Math.max(count, words[word].length * 2));
+    }
+    long[] output = words[word];
     for (int i = 0; i < count; i++) {
       output[i] = input[rows[i]];
     }

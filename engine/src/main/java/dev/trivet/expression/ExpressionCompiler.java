@@ -29,6 +29,7 @@ import dev.trivet.expression.kernel.InListEvaluator;
 import dev.trivet.expression.kernel.LongArithmeticEvaluator;
 import dev.trivet.expression.kernel.LongExtremeEvaluator;
 import dev.trivet.expression.kernel.NumericCacheEvaluator;
+import dev.trivet.expression.kernel.PackedEqualityEvaluator;
 import dev.trivet.expression.kernel.StringKernels;
 import dev.trivet.expression.kernel.WideArithmeticEvaluator;
 import dev.trivet.expression.value.Comparison;
@@ -180,6 +181,12 @@ public final class ExpressionCompiler {
     Comparison comparison = nullSafe ? Comparison.EQUAL : Comparison.find(call.function());
     if (comparison != null) {
       DataType type = call.arguments().getFirst().type();
+      if (type.isString()
+          && type.isCanonical()
+          && call.arguments().getLast() instanceof Column
+          && (call.function().equals("=") || call.function().equals("<>"))) {
+        return new PackedEqualityEvaluator(comparison, type, arguments.get(0), arguments.get(1));
+      }
       return new ComparisonEvaluator(
           comparison, nullSafe, type, arguments.get(0), arguments.get(1));
     }

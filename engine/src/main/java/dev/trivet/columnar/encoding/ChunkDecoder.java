@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChunkDecoder {
   private final boolean isLong;
   private final LongDecoder longDecoder = new LongDecoder();
-  private final FlatStringDecoder stringDecoder = new FlatStringDecoder();
+  private final StringDecoder stringDecoder = new StringDecoder();
   private @Nullable Dictionary dictionary;
 
   public ChunkDecoder(boolean isLong) {
@@ -32,18 +32,21 @@ public final class ChunkDecoder {
 
   /**
    * Returns a page of the current chunk, valid until the next call. All pages of a chunk share one
-   * dictionary, or all are flat.
+   * dictionary or one pattern, or all are flat.
    */
   public Vector readPage(ByteInput input, PageRows rows) {
     if (!isLong && dictionary == null) {
-      return stringDecoder.readPage(input, rows.rowCount());
+      return stringDecoder.readPage(input, rows);
     }
     return applyDictionary(longDecoder.readPage(input, rows), dictionary);
   }
 
   /** Returns a page as runs, or null without moving {@code input} unless it is stored so. */
   public @Nullable PageRuns readRuns(ByteInput input, int rowCount) {
-    PageRuns runs = isLong || dictionary != null ? longDecoder.readRuns(input, rowCount) : null;
+    PageRuns runs =
+        isLong || dictionary != null
+            ? longDecoder.readRuns(input, rowCount)
+            : stringDecoder.readRuns(input, rowCount);
     return runs == null || dictionary == null
         ? runs
         : new PageRuns(
@@ -71,8 +74,8 @@ public final class ChunkDecoder {
       return null;
     }
     // A dictionary never changes, so it gets a decoder, and thus arrays, of its own.
-    FlatStringDecoder entryDecoder = new FlatStringDecoder();
+    StringDecoder entryDecoder = new StringDecoder();
     entryDecoder.readModel(input);
-    return new Dictionary(entryDecoder.readPage(input, size), size);
+    return new Dictionary(entryDecoder.readPage(input, PageRows.ofAll(size)), size);
   }
 }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes byte strings as their lengths, which also carry the NULLs, and their concatenated bytes.
  */
-final class FlatStringEncoder {
-  private static final int MIN_COMPRESSED_BYTES = 192;
+final class FlatStringEncoder implements PageEncoder {
+  static final int MIN_COMPRESSED_BYTES = 192;
   private static final int MIN_ZSTD_AVERAGE_LENGTH = 14;
   private static final int ZSTD_TRIAL_BYTES = 32 << 10;
   private static final double REQUIRED_SIZE_RATIO = 0.85;
@@ -17,7 +17,10 @@ final class FlatStringEncoder {
   private final BytesVector strings;
   private final int rowCount;
   private final int pageRowCount;
-  private StringCompression compression = StringCompression.NONE;
+  private final int[] byteCounts = new int[StringCompression.BYTE_SYMBOL_COUNT];
+  private final int byteCount;
+  private final StringCompression compression;
+  private double sizeRatio = 1;
   private @Nullable SymbolEncoder byteEncoder;
 
   /** Creates an encoder of {@code strings}, whose NULL rows must be empty. */
@@ -31,17 +34,27 @@ final class FlatStringEncoder {
     }
     lengthEncoder =
         new LongEncoder(PagedLongs.of(lengths, strings.nulls(), rowCount, pageRowCount), sorter);
-  }
-
-  void writeModel(ByteOutput output) {
-    lengthEncoder.writeModel(output);
-    int[] byteCounts = new int[StringCompression.BYTE_SYMBOL_COUNT];
     byte[] data = strings.data();
     int end = strings.offsets()[rowCount];
     for (int i = strings.offsets()[0]; i < end; i++) {
       byteCounts[Byte.toUnsignedInt(data[i])]++;
     }
-    compression = selectCompression(byteCounts, end - strings.offsets()[0]);
+    byteCount = end - strings.offsets()[0];
+    compression = selectCompression();
+  }
+
+  int getByteCount() {
+    return byteCount;
+  }
+
+  @Override
+  public double estimateBitCount() {
+    return lengthEncoder.estimateBitCount() + sizeRatio * byteCount * Byte.SIZE;
+  }
+
+  @Override
+  public void writeModel(ByteOutput output) {
+    lengthEncoder.writeModel(output);
     output.writeByte(compression.ordinal());
     if (compression == StringCompression.ENTROPY) {
       SymbolWeights weights = SymbolWeights.fromCounts(byteCounts);
@@ -50,7 +63,8 @@ final class FlatStringEncoder {
     }
   }
 
-  void writePage(int page, ByteOutput output) {
+  @Override
+  public void writePage(int page, ByteOutput output) {
     lengthEncoder.writePage(page, output);
     int start = strings.offsets()[page * pageRowCount];
     int end = strings.offsets()[Math.min((page + 1) * pageRowCount, rowCount)];
@@ -63,7 +77,8 @@ final class FlatStringEncoder {
     }
   }
 
-  private StringCompression selectCompression(int[] byteCounts, int byteCount) {
+  /** Also sets {@link #sizeRatio}. */
+  private StringCompression selectCompression() {
     if (byteCount < MIN_COMPRESSED_BYTES) {
       return StringCompression.NONE;
     }
@@ -78,10 +93,12 @@ final class FlatStringEncoder {
       ByteOutput trial = new ByteOutput();
       writeZstd(strings.offsets()[0], strings.offsets()[0] + trialBytes, trial);
       if (trial.getSize() < trialBytes * entropyRatio * REQUIRED_SIZE_RATIO) {
+        sizeRatio = (double) trial.getSize() / trialBytes;
         return StringCompression.ZSTD;
       }
     }
-    return entropyRatio < REQUIRED_SIZE_RATIO ? StringCompression.ENTROPY : StringCompression.NONE;
+    sizeRatio = entropyRatio < REQUIRED_SIZE_RATIO ? entropyRatio : 1;
+    return sizeRatio < 1 ? StringCompression.ENTROPY : StringCompression.NONE;
   }
 
   private void writeSymbols(SymbolEncoder encoder, int start, int end, ByteOutput output) {

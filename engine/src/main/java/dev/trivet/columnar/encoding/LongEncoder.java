@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * of the residuals. Page: the run count and lengths if flagged, the transform's base, the
  * residuals.
  */
-final class LongEncoder {
+final class LongEncoder implements PageEncoder {
   static final int TRANSFORM_MASK = 3;
   static final int HAS_NULLS = 4;
   static final int HAS_DIVISOR = 8;
@@ -41,7 +41,13 @@ final class LongEncoder {
     residualEncoder = ValueEncoder.select(input, sorter);
   }
 
-  void writeModel(ByteOutput output) {
+  @Override
+  public double estimateBitCount() {
+    return cascade.bitCount();
+  }
+
+  @Override
+  public void writeModel(ByteOutput output) {
     output.writeByte(
         cascade.transform().ordinal()
             | (residualEncoder.hasNulls() ? HAS_NULLS : 0)
@@ -58,7 +64,8 @@ final class LongEncoder {
     residualEncoder.writeModel(output);
   }
 
-  void writePage(int page, ByteOutput output) {
+  @Override
+  public void writePage(int page, ByteOutput output) {
     int start = cascade.input().pageStarts()[page];
     int end = cascade.input().pageStarts()[page + 1];
     if (lengthEncoder != null) {

@@ -6,6 +6,7 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.PackedStrings;
 import dev.trivet.columnar.Vector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -19,20 +20,27 @@ public final class PackedPage {
   private static final int OVERHEAD_BYTES = 32;
   private static final int STRINGS_OVERHEAD_BYTES = 96;
 
+  /** A pattern's layout with the tables that expand one word. */
+  private static final int LAYOUT_BYTES = 20 << 10;
+
   private record Strings(BytesVector vector, int count) {
     long getCopyBytes() {
+      PackedStrings packed = vector.getPacked();
       return STRINGS_OVERHEAD_BYTES
           + (long) count * (Integer.BYTES + (vector.nulls() == null ? 0 : 1))
+          + (packed != null ? (long) count * Long.BYTES * packed.words().length + LAYOUT_BYTES : 0)
           + vector.offsets()[count];
     }
 
     Strings copyArrays() {
+      PackedStrings packed = vector.getPacked();
       boolean[] nulls = vector.nulls();
       var copy =
           new BytesVector(
               Arrays.copyOf(vector.data(), vector.offsets()[count]),
               Arrays.copyOf(vector.offsets(), count + 1),
-              nulls == null ? null : Arrays.copyOf(nulls, count));
+              nulls == null ? null : Arrays.copyOf(nulls, count),
+              packed != null ? packed.copyWords() : null);
       return new Strings(copy, count);
     }
   }
@@ -43,12 +51,15 @@ public final class PackedPage {
   private final @Nullable PackedLongs runLengths;
   private final @Nullable Dictionary dictionary;
   private final @Nullable Strings flatStrings;
+  private final @Nullable PackedWords stringWords;
 
   private PackedPage(
       @Nullable PackedLongs values,
       @Nullable PackedLongs runLengths,
       @Nullable Dictionary dictionary,
-      @Nullable Strings flatStrings) {
+      @Nullable Strings flatStrings,
+      @Nullable PackedWords stringWords) {
+    this.stringWords = stringWords;
     this.values = values;
     this.runLengths = runLengths;
     this.dictionary = dictionary;
@@ -71,10 +82,14 @@ public final class PackedPage {
     return OVERHEAD_BYTES
         + (values == null ? 0 : values.getRetainedBytes())
         + (runLengths == null ? 0 : runLengths.getRetainedBytes())
+        + (stringWords == null ? 0 : stringWords.getRetainedBytes())
         + (flatStrings == null ? 0 : flatStrings.getCopyBytes());
   }
 
   public long getDictionaryBytes() {
+    if (stringWords != null) {
+      return stringWords.pattern().getRetainedBytes();
+    }
     return dictionary == null ? 0 : getEntries(dictionary).getCopyBytes();
   }
 
@@ -86,13 +101,13 @@ public final class PackedPage {
     if (dictionary == null) {
       return flatStrings == null
           ? this
-          : new PackedPage(null, null, null, flatStrings.copyArrays());
+          : new PackedPage(null, null, null, flatStrings.copyArrays(), null);
     }
     Dictionary detached =
         sibling == null
             ? new Dictionary(getEntries(dictionary).copyArrays().vector, dictionary.size())
             : sibling.dictionary;
-    return new PackedPage(values, runLengths, detached, null);
+    return new PackedPage(values, runLengths, detached, null, null);
   }
 
   /** Loads the objects that lead to the values into the CPU cache, and returns an arbitrary sum. */
@@ -113,6 +128,9 @@ public final class PackedPage {
 
   /** Returns {@code rows} of a page that is not stored as runs. */
   public Vector readRows(PageRows rows, PageBuffer buffer) {
+    if (stringWords != null) {
+      return stringWords.unpackRows(rows, buffer);
+    }
     return flatStrings != null
         ? flatStrings.vector
         : ChunkDecoder.applyDictionary(requireNonNull(values).unpackRows(rows, buffer), dictionary);
@@ -122,12 +140,20 @@ public final class PackedPage {
       Vector vector, int count, long divisor, @Nullable PackedLongs runLengths) {
     return switch (vector) {
       case LongVector longs ->
-          new PackedPage(new PackedLongs(longs, count, divisor), runLengths, null, null);
+          new PackedPage(new PackedLongs(longs, count, divisor), runLengths, null, null, null);
       case DictionaryVector coded -> {
         var codes = new PackedLongs(new LongVector(coded.codes(), coded.nulls()), count, divisor);
-        yield new PackedPage(codes, runLengths, coded.dictionary(), null);
+        yield new PackedPage(codes, runLengths, coded.dictionary(), null, null);
       }
-      case BytesVector flat -> new PackedPage(null, runLengths, null, new Strings(flat, count));
+      case BytesVector flat when flat.getPacked() != null ->
+          new PackedPage(
+              null,
+              runLengths,
+              null,
+              null,
+              PackedWords.packStrings(requireNonNull(flat.getPacked()), flat.nulls()));
+      case BytesVector flat ->
+          new PackedPage(null, runLengths, null, new Strings(flat, count), null);
     };
   }
 

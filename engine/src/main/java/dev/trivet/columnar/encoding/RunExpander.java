@@ -1,12 +1,15 @@
 package dev.trivet.columnar.encoding;
 
+import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.PackedStrings;
 import dev.trivet.columnar.Vector;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Converts runs of longs or dictionary codes to rows, in reused arrays. */
+/** Converts runs of longs, dictionary codes or strings of one word to rows, in reused arrays. */
 public final class RunExpander {
   private static final int MIN_FILLED_RUN_LENGTH = 64;
 
@@ -21,6 +24,11 @@ public final class RunExpander {
     if (runs.values() instanceof DictionaryVector coded) {
       return new DictionaryVector(
           expandValues(coded.codes(), runs, rows), coded.dictionary(), nulls);
+    }
+    if (runs.values() instanceof BytesVector flat) {
+      PackedStrings packed = Objects.requireNonNull(flat.getPacked());
+      long[][] words = {expandValues(packed.words()[0], runs, rows)};
+      return new BytesVector(new PackedStrings(packed.layout(), words, rows.rowCount()), nulls);
     }
     return new LongVector(expandValues(((LongVector) runs.values()).values(), runs, rows), nulls);
   }

@@ -8,10 +8,14 @@ import dev.trivet.columnar.DictionaryEncoder;
 import dev.trivet.columnar.KeyCodes;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.PatternLayout;
+import dev.trivet.columnar.StringPacker;
 import dev.trivet.columnar.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,7 @@ final class KeyCoder {
   private final KeyFormat format;
   private final KeyHasher hasher;
   private final @Nullable DictionaryEncoder[] encoders;
+  private final @Nullable StringPacker[] packers;
   private int @Nullable [] orderedExactKeys;
   private long[] codes = new long[0];
 
@@ -32,14 +37,19 @@ final class KeyCoder {
     this.keyIndexes = keyIndexes;
     format = spec.keyFormat;
     List<DataType> hashedTypes = new ArrayList<>();
-    int[] hashedIndexes = new int[format.hashedKeys.length];
-    for (int i = 0; i < hashedIndexes.length; i++) {
-      hashedTypes.add(format.fields.get(format.hashedKeys[i]).type());
-      hashedIndexes[i] = keyIndexes[format.hashedKeys[i]];
+    for (int key : format.hashedKeys) {
+      PatternLayout pattern = format.patterns[key];
+      hashedTypes.addAll(
+          pattern != null
+              ? Collections.nCopies(pattern.getWordCount(), DataType.BIGINT)
+              : List.of(format.fields.get(key).type()));
     }
-    hasher = new KeyHasher(hashedTypes, hashedIndexes);
+    hasher = new KeyHasher(hashedTypes, IntStream.range(0, hashedTypes.size()).toArray());
     encoders = new DictionaryEncoder[keyIndexes.length];
-    for (int key : format.exactKeys) {
+    packers = new StringPacker[keyIndexes.length];
+    for (int key = 0; key < keyIndexes.length; key++) {
+      PatternLayout pattern = format.patterns[key];
+      packers[key] = pattern == null ? null : new StringPacker(pattern);
       Dictionary dictionary = format.dictionaries[key];
       encoders[key] = dictionary == null ? null : new DictionaryEncoder(dictionary);
     }
@@ -57,7 +67,8 @@ final class KeyCoder {
       Arrays.fill(codes, 0, rowCount, 0);
     } else if (format.hashBits > 0) {
       // The high bits chose the bucket, so they vary little within one task.
-      copyLowBits(hasher.hash(batch), (1L << format.hashBits) - 1, codes, rowCount);
+      copyLowBits(
+          hasher.hash(selectHashedKeys(batch)), (1L << format.hashBits) - 1, codes, rowCount);
     }
     addExactKeys(batch);
     for (int key = 0; key < keyIndexes.length; key++) {
@@ -67,6 +78,23 @@ final class KeyCoder {
       }
     }
     return codes;
+  }
+
+  /** Returns the hashed keys, each with a pattern as its words. */
+  private Batch selectHashedKeys(Batch batch) {
+    List<Vector> columns = new ArrayList<>();
+    for (int key : format.hashedKeys) {
+      Vector column = batch.getColumn(keyIndexes[key]);
+      StringPacker packer = packers[key];
+      if (packer != null) {
+        for (long[] words : packer.pack((ByteStringVector) column, batch.rowCount())) {
+          columns.add(new LongVector(words, column.nulls()));
+        }
+      } else {
+        columns.add(column);
+      }
+    }
+    return new Batch(batch.rowCount(), columns.toArray(Vector[]::new));
   }
 
   private static void copyLowBits(long[] hashes, long mask, long[] codes, int rowCount) {
@@ -84,12 +112,8 @@ final class KeyCoder {
     boolean isFirst = format.hashBits == 0;
     for (int key : orderedExactKeys) {
       Vector column = batch.getColumn(keyIndexes[key]);
-      DictionaryEncoder encoder = encoders[key];
-      long[] values =
-          encoder == null
-              ? ((LongVector) column).values()
-              : encoder.encode((ByteStringVector) column, rowCount);
-      long minimum = encoder == null ? format.fields.get(key).domain().minimum() : 0;
+      long[] values = encodeExactKey(key, column, rowCount);
+      long minimum = column instanceof LongVector ? format.fields.get(key).domain().minimum() : 0;
       long range = format.getKeyRange(key);
       if (isFirst) {
         setKey(codes, values, minimum, range, rowCount);
@@ -99,6 +123,18 @@ final class KeyCoder {
       isFirst = false;
       multiplier *= range + 1;
     }
+  }
+
+  private long[] encodeExactKey(int key, Vector column, int rowCount) {
+    StringPacker packer = packers[key];
+    if (packer != null) {
+      // An exact key has too few bits for a second word.
+      return packer.pack((ByteStringVector) column, rowCount)[0];
+    }
+    DictionaryEncoder encoder = encoders[key];
+    return encoder != null
+        ? encoder.encode((ByteStringVector) column, rowCount)
+        : ((LongVector) column).values();
   }
 
   private static void setKey(long[] codes, long[] values, long minimum, long range, int rowCount) {

@@ -9,6 +9,7 @@ import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.Keys;
+import dev.trivet.columnar.PatternLayout;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.Vector;
 import dev.trivet.plan.PlanNode.JoinKey;
@@ -51,6 +52,9 @@ final class KeyFormat {
   /** The domain of each exact string key. */
   final @Nullable Dictionary[] dictionaries;
 
+  /** The layout of each key whose domain has a pattern. */
+  final @Nullable PatternLayout[] patterns;
+
   private final boolean[] temporalFlags;
   private int @Nullable [] orderedExactKeys;
 
@@ -76,6 +80,10 @@ final class KeyFormat {
     hashedKeys = IntStream.range(0, keys.size()).filter(key -> !candidates.contains(key)).toArray();
     codeBits = isExact ? totalBits : hashedCodeBits;
     hashBits = codeBits - totalBits;
+    patterns = new PatternLayout[keys.size()];
+    for (int key = 0; key < patterns.length; key++) {
+      patterns[key] = RowLayout.createPatternLayout(fields.get(key));
+    }
     dictionaries = new Dictionary[keys.size()];
     for (int key : exactKeys) {
       List<Bytes> values = fields.get(key).domain().values();
@@ -96,6 +104,9 @@ final class KeyFormat {
 
   /** Returns the distance between the least and the greatest value of an exact key. */
   long getKeyRange(int key) {
+    if (patterns[key] != null) {
+      return (1L << getKeyBits(key)) - 1;
+    }
     Dictionary dictionary = dictionaries[key];
     Domain domain = fields.get(key).domain();
     return dictionary == null ? domain.maximum() - domain.minimum() : dictionary.size() - 1;

@@ -2,7 +2,6 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
-import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
@@ -68,10 +67,7 @@ final class LookupProjector {
   private void nullifyUnmatchedRows(Batch output, int columnIndex) {
     Vector column = output.getColumn(columnIndex);
     boolean[] flags = mergeNulls(columnIndex, column, output.rowCount());
-    output.columns()[columnIndex] =
-        column instanceof DictionaryVector coded
-            ? new DictionaryVector(coded.codes(), coded.dictionary(), flags)
-            : new LongVector(((LongVector) column).values(), flags);
+    output.columns()[columnIndex] = RowUnpacker.replaceNulls(column, flags);
   }
 
   /** Returns the words, followed by the probe columns. */

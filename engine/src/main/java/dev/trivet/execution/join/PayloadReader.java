@@ -1,7 +1,6 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
@@ -94,17 +93,9 @@ final class PayloadReader {
         stringIndex < 0
             ? unpacker.unpackField(packed, payloadIndex)
             : cursor.readColumn(stringIndex, strings[stringIndex]);
-    if (!hasMissingRows) {
-      return vector;
-    }
-    return switch (vector) {
-      case LongVector longs ->
-          new LongVector(longs.values(), markMissing(payloadIndex, vector.nulls()));
-      case DictionaryVector coded ->
-          new DictionaryVector(
-              coded.codes(), coded.dictionary(), markMissing(payloadIndex, vector.nulls()));
-      case BytesVector flat -> flat;
-    };
+    return hasMissingRows && stringIndex < 0
+        ? RowUnpacker.replaceNulls(vector, markMissing(payloadIndex, vector.nulls()))
+        : vector;
   }
 
   private static void computeCodes(int[] rows, int count, long[] codes) {

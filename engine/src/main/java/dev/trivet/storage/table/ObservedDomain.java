@@ -8,6 +8,7 @@ import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.StringPattern;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.DictionaryBuilder;
 import java.math.BigDecimal;
@@ -110,7 +111,7 @@ public record ObservedDomain(Domain domain, boolean hasValues) {
         DictionaryBuilder.encodeStrings(
             strings, rowCount, Domain.MAX_VALUE_COUNT, Domain.MAX_VALUE_BYTES);
     if (coded == null) {
-      return Domain.ANY;
+      return Domain.ofPattern(false, StringPattern.find(strings, rowCount));
     }
     Dictionary dictionary = coded.dictionary();
     return Domain.ofValues(

@@ -4,7 +4,9 @@ import static dev.trivet.columnar.encoding.ChunkEncoder.PAGE_ROW_COUNT;
 import static dev.trivet.columnar.encoding.RandomColumns.toValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
@@ -135,6 +137,25 @@ class ChunkCodecTest {
     PackedPage packed = PackedPage.packRows(vector, PAGE_ROW_COUNT, divisor);
     assertThat(packed.getRetainedBytes() / PAGE_ROW_COUNT).isEqualTo(expectedElementBytes);
     checkSelections(expected, rows -> readPackedPage(packed, rows));
+  }
+
+  @Test
+  void codesTakeOnlyTheBitsOfTheirVaryingPositions() {
+    long[] ids = random.longs(100_000, 0, 1L << 40).toArray();
+    assertThat(measureBitsPerCode(row -> ids[row])).isLessThan(40.1);
+    assertThat(measureBitsPerCode(row -> ids[row / 10])).isLessThan(4.2);
+    // 1,024 entries of 40 bits add 0.41 bits to each 10-bit index.
+    assertThat(measureBitsPerCode(_ -> ids[random.nextInt(1024)])).isLessThan(10.5);
+  }
+
+  private double measureBitsPerCode(IntToLongFunction generator) {
+    BytesVectorBuilder codes = new BytesVectorBuilder();
+    for (int row = 0; row < 100_000; row++) {
+      codes.append(Bytes.of("ID-%010X".formatted(generator.applyAsLong(row))).data());
+    }
+    ByteOutput output = new ByteOutput();
+    encoder.encodeStrings(codes.build(), codes.getRowCount(), output);
+    return 8.0 * output.getSize() / codes.getRowCount();
   }
 
   private double measureBitsPerValue(IntToLongFunction generator) {

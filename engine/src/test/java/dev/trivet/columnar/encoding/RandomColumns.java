@@ -45,14 +45,18 @@ public final class RandomColumns {
   }
 
   public static BytesVector createStrings(SplittableRandom random, int rowCount) {
-    int shape = random.nextInt(6);
+    int shape = random.nextInt(8);
     boolean[] nulls = createNulls(random, rowCount);
     BytesVectorBuilder builder = new BytesVectorBuilder();
+    int runLength = random.nextInt(3) == 0 ? 10 : 1;
+    byte[] value = null;
     for (int row = 0; row < rowCount; row++) {
       if (nulls != null && nulls[row]) {
         builder.appendNull();
       } else {
-        builder.append(createString(random, shape));
+        value =
+            value == null || random.nextInt(runLength) == 0 ? createString(random, shape) : value;
+        builder.append(value);
       }
     }
     return builder.build();
@@ -89,6 +93,8 @@ public final class RandomColumns {
           case 2 -> WORDS[random.nextInt(WORDS.length)];
           case 3 -> Long.toHexString(random.nextLong() >>> 20);
           case 4 -> "a".repeat(random.nextInt(40));
+          case 5 -> "ID-%010X".formatted(random.nextLong() >>> 24);
+          case 6 -> "%016x/%08x".formatted(random.nextLong(), random.nextInt());
           default -> WORDS[random.nextInt(5)] + WORDS[random.nextInt(5)] + random.nextInt(9999);
         };
     return text.getBytes(UTF_8);
