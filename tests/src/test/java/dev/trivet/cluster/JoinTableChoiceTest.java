@@ -33,7 +33,7 @@ class JoinTableChoiceTest {
           FROM generate_series(0, 39999) i DISTRIBUTED BY (id);
           CREATE TABLE items AS
           SELECT i AS id, i * 1000003 AS sparse_id, i * 100 AS spaced_id, nullif(i % 97, 3) AS cost,
-                 CASE WHEN i % 9 > 0 THEN 'item ' || i % 400 END AS name,
+                 CASE WHEN i % 9 > 0 THEN repeat('item ', 9) || i % 400 END AS name,
                  nullif(i, 5)::NUMERIC(30, 2) AS amount
           FROM generate_series(0, 999) i DISTRIBUTED REPLICATED
           """);
