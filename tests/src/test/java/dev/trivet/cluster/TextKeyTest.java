@@ -68,6 +68,10 @@ class TextKeyTest {
                     random.nextBoolean() ? "on" : "off",
                     random.nextBoolean() ? "auto" : "repartition",
                     random.nextInt(3) == 0 ? 60_000 : 0);
+        settings +=
+            random.nextBoolean()
+                ? "; SET trivet.forced_optimizations = remote_lookups"
+                : "; RESET trivet.forced_optimizations";
         client.execute(settings);
         assertThat(client.selectRows(query.replace("KEY", key)))
             .as("%s; %s, key=%s", settings, query, key)
