@@ -55,6 +55,7 @@ SELECT zone, topic, period, count(*), sum(fee), avg(view_count) FROM wide_clicks
 SELECT device, plan, min(click_time), max(fee), count(referrer_id) FROM wide_clicks
 WHERE zone = 'zone 2' AND topic IN ('topic 1', 'topic 8') AND period BETWEEN 4 AND 20 GROUP BY 1, 2;
 SET trivet.buffer_cache = on;
+SET trivet.forced_optimizations = table_copies;
 SELECT plan, slot, sum(fee - view_count * bid), sum(CASE WHEN is_video THEN rate ELSE 0 END)
 FROM billed_clicks GROUP BY 1, 2 ORDER BY 3 DESC;
 SELECT zone, device, count(*), max(quota) FROM billed_clicks
@@ -75,6 +76,9 @@ GROUP BY 1;
 SELECT login, total, rank() OVER (PARTITION BY plan ORDER BY total DESC) AS position
 FROM (SELECT login, plan, sum(fee) AS total FROM wide_clicks GROUP BY 1, 2) totals
 ORDER BY position, login LIMIT 100;
+SET trivet.exchange_compression = on;
+SELECT token, title, login, day, fee FROM wide_clicks WHERE zone = 'zone 3' AND period < 3;
+SET trivet.exchange_compression = auto;
 SET trivet.join_distribution = repartition;
 SELECT v.device, count(*), sum(coalesce(a.bid, 0))
 FROM clicks c JOIN visits v USING (visit_id) LEFT JOIN adverts a USING (advert_id) GROUP BY 1;
