@@ -1,5 +1,7 @@
 package dev.trivet.node;
 
+import java.time.Duration;
+import dev.trivet.io.cpu.KernelTimeSlice;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeConfig.CoordinatorOptions;
@@ -22,8 +24,9 @@ public final class NodeProcess {
     if (arguments.length != 1) {
       exitWithError("expected one argument, the path of the node's TOML file");
     }
-    try {
-      NodeConfig config = NodeConfig.read(Path.of(arguments[0]));
+    Long sliceMillis = Long.getLong(KernelTimeSlice.MILLIS_PROPERTY);
+if (sliceMillis != null) { KernelTimeSlice.requestSlice(Duration.ofMillis(sliceMillis)); }
+try { NodeConfig config = NodeConfig.read(Path.of(arguments[0]));
       while (true) {
         runUntilRestart(starter.apply(config));
       }

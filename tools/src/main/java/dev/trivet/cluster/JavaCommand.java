@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import dev.trivet.io.cpu.KernelTimeSlice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -55,7 +56,9 @@ public final class JavaCommand {
     return List.of(
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + directivesFile,
-        // By default a thread of each idle JVM wakes four times a second.
+        // The default of 3 ms is too short to repay filling the caches of a shared core.
+"-D" + KernelTimeSlice.MILLIS_PROPERTY + "=10",
+// By default a thread of each idle JVM wakes four times a second.
         "-XX:AsyncDeflationInterval=10000",
 
         // A kernel returns after one batch, so on-stack replacement only compiles it twice.
