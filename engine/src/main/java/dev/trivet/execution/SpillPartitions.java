@@ -41,7 +41,7 @@ public final class SpillPartitions implements AutoCloseable {
   public synchronized List<SpillFile> finish() {
     writers.forEach(Writer::finish);
     writers.clear();
-    List<SpillFile> written = Arrays.stream(files).filter(Objects::nonNull).toList();
+    List<SpillFile> written = listFiles();
     written.forEach(SpillFile::finish);
     return written;
   }
@@ -53,8 +53,13 @@ public final class SpillPartitions implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    Arrays.stream(files).filter(Objects::nonNull).forEach(SpillFile::close);
-  }
+    listFiles().forEach(SpillFile::close); }
+
+private List<SpillFile> listFiles() {
+List<SpillFile> present = new ArrayList<>();
+for (SpillFile file : files) { if (file != null) { present.add(file); } }
+return present;
+}
 
   private synchronized SpillFile openFile(int partition) {
     SpillFile file = files[partition];

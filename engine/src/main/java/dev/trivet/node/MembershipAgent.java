@@ -149,10 +149,10 @@ public final class MembershipAgent implements AutoCloseable {
     if (isDue) {
       watchdog.startProbe();
     }
-    for (String coordinatorId : node.getConfig().getCoordinatorIds()) {
-      HeartbeatReply lastReply = lastReplies.get(coordinatorId);
+    NodeRates rates = null;
+for (String coordinatorId : node.getConfig().getCoordinatorIds()) { HeartbeatReply lastReply = lastReplies.get(coordinatorId);
       if (isDue || lastReply == null) {
-        NodeRates rates = isCalibrated ? rateService.updateRates() : null;
+        if (rates == null && isCalibrated) { rates = rateService.updateRates(); }
         var _ =
             transport
                 .call(

@@ -92,7 +92,8 @@ final class RangeSequence {
   }
 
   private static List<CompletableFuture<Void>> createStarts(int rangeCount) {
-    var starts = Stream.generate(CompletableFuture<Void>::new).limit(rangeCount + 1L).toList();
+    List<CompletableFuture<Void>> starts = new ArrayList<>();
+while (starts.size() <= rangeCount) { starts.add(new CompletableFuture<>()); }
     starts.getFirst().complete(null);
     return starts;
   }
