@@ -1,5 +1,7 @@
 package dev.trivet.exchange;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -103,7 +105,9 @@ final class Relay implements Channel {
   private final Map<Integer, Input> workerInputs = new HashMap<>();
   private final Map<Integer, RelayEdge> outputs = new HashMap<>();
 
-  /** The inputs that have arrivals. */
+  private final Set<Inbox> inboxes = new HashSet<>();
+
+/** The inputs that have arrivals. */
   private final List<Input> waitingInputs = new ArrayList<>();
 
   private volatile int messageBytes = BlockWriter.MIN_BLOCK_BYTES;
@@ -229,13 +233,13 @@ final class Relay implements Channel {
   /** For the distributor: hands whole blocks to a local receiver. */
   void deliverBlocks(Inbox inbox, byte[] payload) {
     unreadBytes += payload.length;
+inboxes.add(inbox);
     attempt.getOversizedBlocks().retainBlock(payload);
     inbox.add(
         payload,
         () -> {
           attempt.getOversizedBlocks().releaseBlock(payload);
-          releaseBytes(payload.length);
-        });
+          releaseBytes(payload.length); }, /* isReleaseAwaited= */ false);
   }
 
   @Override
@@ -320,6 +324,7 @@ final class Relay implements Channel {
   private boolean hasRoom(Input input) {
     long bytesPerMessage = unreadBytes / unreadMessageCount;
     if (bytesPerMessage >= messageBytes && bytesPerMessage >= acquireMessageBytes()) {
+inboxes.forEach(Inbox::wakeReader);
       return false;
     }
     for (RelayEdge output : input.outputs) {
