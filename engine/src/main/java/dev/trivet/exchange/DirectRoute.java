@@ -209,7 +209,10 @@ final class DirectRoute implements Channel {
     } else {
       int worker = attempt.getTaskWorker(header.source());
       getInbox(header.target())
-          .add(payload, () -> messenger.returnCredit(worker, header, payload.length), header.creditBatchSize() != Header.NO_CREDIT);
+          .add(
+              payload,
+              () -> messenger.returnCredit(worker, header, payload.length),
+              header.creditBatchSize() != Header.NO_CREDIT);
     }
   }
 

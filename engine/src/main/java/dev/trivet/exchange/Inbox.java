@@ -9,14 +9,14 @@ final class Inbox {
   private record Entry(byte[] payload, Runnable onRelease) {}
 
   /** About a batch of rows, which a reader collects anyway before it returns any. */
-private static final int MAX_UNANNOUNCED_BYTES = 32 << 10;
+  private static final int MAX_UNANNOUNCED_BYTES = 32 << 10;
 
-private final Signal signal;
+  private final Signal signal;
   private final Runnable onEnd;
   private final Queue<Entry> entries = new ArrayDeque<>();
   private long addedCount;
   private long totalCount;
-private long queuedBytes;
+  private long queuedBytes;
   private int openSourceCount;
   private volatile boolean discarding;
 
@@ -28,19 +28,37 @@ private long queuedBytes;
   }
 
   /** Adds a payload. {@code onRelease} runs when it is taken or discarded. */
-  void add(byte[] payload, Runnable onRelease) { add(payload, onRelease, true); }
+  void add(byte[] payload, Runnable onRelease) {
+    add(payload, onRelease, true);
+  }
 
-/** Unless a sender awaits its release, a payload wakes a reader only if it completes a batch or the input. */
-void add(byte[] payload, Runnable onRelease, boolean isReleaseAwaited) { boolean queued; boolean wakesReader;
+  /**
+   * Unless a sender awaits its release, a payload wakes a reader only if it completes a batch or
+   * the input.
+   */
+  void add(byte[] payload, Runnable onRelease, boolean isReleaseAwaited) {
+    boolean queued;
+    boolean wakesReader;
     synchronized (this) {
       addedCount++;
       queued = !discarding;
       if (queued) {
-        entries.add(new Entry(payload, onRelease)); queuedBytes += payload.length; }
-wakesReader = isReleaseAwaited || queuedBytes > MAX_UNANNOUNCED_BYTES || hasAllPayloads(); }
-if (!queued) { onRelease.run(); reportEnd(); } else if (wakesReader) { wakeReader(); } }
+        entries.add(new Entry(payload, onRelease));
+        queuedBytes += payload.length;
+      }
+      wakesReader = isReleaseAwaited || queuedBytes > MAX_UNANNOUNCED_BYTES || hasAllPayloads();
+    }
+    if (!queued) {
+      onRelease.run();
+      reportEnd();
+    } else if (wakesReader) {
+      wakeReader();
+    }
+  }
 
-void wakeReader() { signal.wakeFirst(); }
+  void wakeReader() {
+    signal.wakeFirst();
+  }
 
   /** Ends one source, which adds {@code count} payloads in all. Some may still be in flight. */
   void addSourceCount(long count) {
@@ -82,9 +100,12 @@ void wakeReader() { signal.wakeFirst(); }
   }
 
   synchronized boolean hasEnded() {
-    return hasAllPayloads() && entries.isEmpty(); }
+    return hasAllPayloads() && entries.isEmpty();
+  }
 
-private synchronized boolean hasAllPayloads() { return openSourceCount == 0 && addedCount == totalCount; }
+  private synchronized boolean hasAllPayloads() {
+    return openSourceCount == 0 && addedCount == totalCount;
+  }
 
   private synchronized boolean isReadable() {
     return !entries.isEmpty() || hasEnded() || discarding;
@@ -94,7 +115,7 @@ private synchronized boolean hasAllPayloads() { return openSourceCount == 0 && a
     Entry entry;
     synchronized (this) {
       entry = entries.poll();
-queuedBytes -= entry == null ? 0 : entry.payload.length;
+      queuedBytes -= entry == null ? 0 : entry.payload.length;
     }
     if (entry != null) {
       entry.onRelease.run();

@@ -139,7 +139,7 @@ final class PartitionedExchange implements Exchange {
   private static final int MAX_GRID_ROW_BYTES = 2048;
 
   /** With fewer, two hops, their credits and their copies cost more than direct messages. */
-private static final int MIN_BLOCKS_PER_GRID_MESSAGE = 10;
+  private static final int MIN_BLOCKS_PER_GRID_MESSAGE = 10;
 
   /** An exchange takes its share only after it has filled a block of this size. */
   private static final int MAX_TRIAL_BLOCK_BYTES = 1024;

@@ -1,15 +1,15 @@
 package dev.trivet.exchange;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Forwards encoded {@link Blocks blocks} over a {@link RelayGraph}, and merges those for one edge
@@ -107,7 +107,7 @@ final class Relay implements Channel {
 
   private final Set<Inbox> inboxes = new HashSet<>();
 
-/** The inputs that have arrivals. */
+  /** The inputs that have arrivals. */
   private final List<Input> waitingInputs = new ArrayList<>();
 
   private volatile int messageBytes = BlockWriter.MIN_BLOCK_BYTES;
@@ -233,13 +233,15 @@ final class Relay implements Channel {
   /** For the distributor: hands whole blocks to a local receiver. */
   void deliverBlocks(Inbox inbox, byte[] payload) {
     unreadBytes += payload.length;
-inboxes.add(inbox);
+    inboxes.add(inbox);
     attempt.getOversizedBlocks().retainBlock(payload);
     inbox.add(
         payload,
         () -> {
           attempt.getOversizedBlocks().releaseBlock(payload);
-          releaseBytes(payload.length); }, /* isReleaseAwaited= */ false);
+          releaseBytes(payload.length);
+        },
+        /* isReleaseAwaited= */ false);
   }
 
   @Override
@@ -324,7 +326,7 @@ inboxes.add(inbox);
   private boolean hasRoom(Input input) {
     long bytesPerMessage = unreadBytes / unreadMessageCount;
     if (bytesPerMessage >= messageBytes && bytesPerMessage >= acquireMessageBytes()) {
-inboxes.forEach(Inbox::wakeReader);
+      inboxes.forEach(Inbox::wakeReader);
       return false;
     }
     for (RelayEdge output : input.outputs) {

@@ -53,13 +53,18 @@ public final class SpillPartitions implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    listFiles().forEach(SpillFile::close); }
+    listFiles().forEach(SpillFile::close);
+  }
 
-private List<SpillFile> listFiles() {
-List<SpillFile> present = new ArrayList<>();
-for (SpillFile file : files) { if (file != null) { present.add(file); } }
-return present;
-}
+  private List<SpillFile> listFiles() {
+    List<SpillFile> present = new ArrayList<>();
+    for (SpillFile file : files) {
+      if (file != null) {
+        present.add(file);
+      }
+    }
+    return present;
+  }
 
   private synchronized SpillFile openFile(int partition) {
     SpillFile file = files[partition];

@@ -150,9 +150,12 @@ public final class MembershipAgent implements AutoCloseable {
       watchdog.startProbe();
     }
     NodeRates rates = null;
-for (String coordinatorId : node.getConfig().getCoordinatorIds()) { HeartbeatReply lastReply = lastReplies.get(coordinatorId);
+    for (String coordinatorId : node.getConfig().getCoordinatorIds()) {
+      HeartbeatReply lastReply = lastReplies.get(coordinatorId);
       if (isDue || lastReply == null) {
-        if (rates == null && isCalibrated) { rates = rateService.updateRates(); }
+        if (rates == null && isCalibrated) {
+          rates = rateService.updateRates();
+        }
         var _ =
             transport
                 .call(

@@ -1,11 +1,11 @@
 package dev.trivet.node;
 
-import java.time.Duration;
-import dev.trivet.io.cpu.KernelTimeSlice;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.io.cpu.KernelTimeSlice;
 import dev.trivet.node.NodeConfig.CoordinatorOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +25,11 @@ public final class NodeProcess {
       exitWithError("expected one argument, the path of the node's TOML file");
     }
     Long sliceMillis = Long.getLong(KernelTimeSlice.MILLIS_PROPERTY);
-if (sliceMillis != null) { KernelTimeSlice.requestSlice(Duration.ofMillis(sliceMillis)); }
-try { NodeConfig config = NodeConfig.read(Path.of(arguments[0]));
+    if (sliceMillis != null) {
+      KernelTimeSlice.requestSlice(Duration.ofMillis(sliceMillis));
+    }
+    try {
+      NodeConfig config = NodeConfig.read(Path.of(arguments[0]));
       while (true) {
         runUntilRestart(starter.apply(config));
       }

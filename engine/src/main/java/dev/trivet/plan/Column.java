@@ -20,8 +20,10 @@ public record Column(int id, String name, DataType type) implements Expression {
   /** Returns the index in {@code available} of each of {@code columns}. */
   public static int[] findIndexes(List<Column> columns, List<Column> available) {
     int[] indexes = new int[columns.size()];
-for (int i = 0; i < indexes.length; i++) { indexes[i] = columns.get(i).findIndex(available); }
-return indexes;
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[i] = columns.get(i).findIndex(available);
+    }
+    return indexes;
   }
 
   /** Returns this column's index in {@code available}, which must contain it. */

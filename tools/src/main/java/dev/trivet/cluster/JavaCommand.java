@@ -1,9 +1,9 @@
 package dev.trivet.cluster;
 
-import dev.trivet.io.cpu.KernelTimeSlice;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.io.cpu.KernelTimeSlice;
 import dev.trivet.node.CrashMarker;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.server.Coordinator;
@@ -57,8 +57,8 @@ public final class JavaCommand {
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:CompilerDirectivesFile=" + directivesFile,
         // The default of 3 ms is too short to repay filling the caches of a shared core.
-"-D" + KernelTimeSlice.MILLIS_PROPERTY + "=10",
-// By default a thread of each idle JVM wakes four times a second.
+        "-D" + KernelTimeSlice.MILLIS_PROPERTY + "=10",
+        // By default a thread of each idle JVM wakes four times a second.
         "-XX:AsyncDeflationInterval=10000",
 
         // A kernel returns after one batch, so on-stack replacement only compiles it twice.

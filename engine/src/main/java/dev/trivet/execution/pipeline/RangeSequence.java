@@ -13,7 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Orders the ranges of one task. Each stage between two exchanges takes them one after another, but
@@ -93,7 +92,9 @@ final class RangeSequence {
 
   private static List<CompletableFuture<Void>> createStarts(int rangeCount) {
     List<CompletableFuture<Void>> starts = new ArrayList<>();
-while (starts.size() <= rangeCount) { starts.add(new CompletableFuture<>()); }
+    while (starts.size() <= rangeCount) {
+      starts.add(new CompletableFuture<>());
+    }
     starts.getFirst().complete(null);
     return starts;
   }

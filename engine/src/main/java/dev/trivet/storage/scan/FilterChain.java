@@ -74,13 +74,13 @@ final class FilterChain {
 
   FilterChain(ScanRequest request, List<ScanFilter> filters) {
     stages = new Stage[filters.size()];
-boolean areAllPure = true;
-for (int i = 0; i < stages.length; i++) {
-ScanFilter filter = filters.get(i);
-stages[i] = new Stage(filter, request.getTableColumns(filter.getColumnIndexes()));
-areAllPure &= filter.isPure();
-}
-isPure = areAllPure;
+    boolean areAllPure = true;
+    for (int i = 0; i < stages.length; i++) {
+      ScanFilter filter = filters.get(i);
+      stages[i] = new Stage(filter, request.getTableColumns(filter.getColumnIndexes()));
+      areAllPure &= filter.isPure();
+    }
+    isPure = areAllPure;
     boolean passesAllRows = stages.length == 0 && request.table().deletionLoads().isEmpty();
     survivors = new int[passesAllRows ? 0 : ChunkEncoder.PAGE_ROW_COUNT];
     passed = new int[survivors.length];
