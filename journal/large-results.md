@@ -24,3 +24,12 @@ first includes compilation:
 The connection now takes most of the time. The JDBC thread is busy for about half of it, and otherwise waits for the
 one thread that prints the rows as text. Printing into a heap buffer in place of a direct one gave 18.5 and 20.5 s
 against 19.5 and 24.8, which is within the noise, and was not kept.
+
+## Compression
+
+On `siltmark-240`, q03's workers finished after 0.84 s and the query after 1.56 s. Its 76,000 rows, mostly text, pass one
+link of 9.6 MB/s. Workers now compress a result's blocks with zstd, and the spool keeps unsorted ones compressed. That
+time fell from 0.69 to 0.43 s, in one profile each on a loaded machine, for at most 0.55 CPU-seconds on all workers.
+
+Only a block of up to 8 KB before compression travels with the worker's reply, which no throttle charges. Untried: a
+frame for each column, and sending a small table's strings once in place of once for each worker.

@@ -59,7 +59,31 @@ about 0.3 ms of event loop for each wakeup, but cost more in waiting. The adapti
 wakeups on 96 workers. It should apply more often on 240, but was not kept without a measurement.
 
 `SCHED_BATCH` with slices of 20 ms cut the preemptions to a third, and the CPU time by 7%, in one trial between two
-controls. It was not adopted: it changes only how the stand-in's workers share a host.
+controls. The next section adopts only a longer slice.
+
+## A longer kernel time slice
+
+Linux lets a thread request its slice, which changes no share. The launcher requests 10 ms for workers with one lane. This
+helps only where workers share cores, so real nodes gain nothing, and earlier releases would gain too. Variants alternated
+on one cluster of a loaded machine. Cells are the geometric means of four queries' medians of four runs: seconds, and
+CPU-seconds of all workers.
+
+| Slice | 30 workers on 4 cores | 240 on 32 |
+|---|---|---|
+| 2.8 ms, the default | 0.681, 2.37 | 1.083, 25.8 |
+| **10 ms** | 0.621, 2.09 | 1.022, 23.7 |
+| 10 ms, but not for the event loop | | 1.064, 24.5 |
+| `SCHED_BATCH`, 2.8 ms | 0.693, 2.37 | |
+| `SCHED_BATCH`, 10 ms | 0.620, 2.09 | |
+
+On 240 workers q06 was slower with it, 1.24 s against 1.15.
+
+## Setup code
+
+In a profile of six short queries, streams had 5 to 7% of the samples, in over 40 methods. Those of the largest shares
+became loops. Decoding requests had 1.3% of all 12 queries, a quarter of it in `MethodHandle.asSpreader`, which Jackson
+calls for each record. Records now use core reflection, and a plan's repeated columns are references. A reader of an
+exchange is no longer woken for each small last block. None of these was timed by itself.
 
 ## Untried
 

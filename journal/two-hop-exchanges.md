@@ -90,3 +90,13 @@ and nothing was saved. It was not committed.
 Untried: a stream reserves two blocks at its receiver and one at its sender, and most of that is empty
 most of the time. A window of one, with the sender's blocks drawn from a pool, would double the block
 size in the same memory, but credits could no longer ride on data.
+
+## Last blocks of a few kilobytes
+
+On 240 workers, q06's repartition ended 0.76 s after its input, although its operators needed 0.17 s of the host. Nearly
+all its blocks were last blocks under 4 KB. The direct windows kept their lease until the sender had finished, which
+by arithmetic left the grid messages of about 3 KB. So the blocks crossed two links and shared no message.
+
+The windows now shrink first, and a last block takes the grid only if a grid message holds ten of its size. Wrong guess:
+that five would do. On one cluster of a loaded machine, three alternating runs each, q06 took 0.93 s and 23.5 CPU-seconds
+with the limit of 2 KB that five give, and 0.72 s and 16.9 with 1 KB. q08 and q09 did not change.
