@@ -71,3 +71,15 @@ This is a gain in warm-up only. A JVM that has run for hours gains nothing, so `
   a worker saves 4 to 5, so it starts at 40 workers on a host.
 
 The file's name is a digest of the JDK's version and the jars' sizes and times. A failed training is a warning.
+
+## Three more variants: nothing adopted
+
+One round as above, with two passes and then three runs. CPU-seconds of eight workers; the passes are geometric means.
+The compilers still had two fifths of all CPU time.
+
+| Variant | Start | First pass | Second | Three runs |
+|---|---|---|---|---|
+| As adopted | 17.7 | 6.33 | 2.62 | 1.13 |
+| Trained with C1 after 3 calls | 18.8 | 6.33 | 2.62 | 1.28 |
+| `AOTCompileEagerly` | 65.6 | 5.45 | 2.37 | 1.27 |
+| Twice the survivor space, no class unloading, no customized method handles | 18.3 | 6.37 | 2.62 | 1.25 |
