@@ -47,3 +47,34 @@ Median and worst of three alternating runs, in seconds. The read order was not t
 | q09 | 1.71, 1.74 | 1.53, 1.83 | 1.01 | 46.3, 46.3 |
 
 q03 gains nothing: each of its scans needs the previous one's filter in order to skip most pages.
+
+## Runs across buckets
+
+Large workers with rotating disks gained almost nothing from prefetching, because their disks were already busy. But a
+co-located join opens one scan for each bucket, so each column cost at least one seek for each bucket and disk.
+
+The scans of one plan node now form a `ScanSeries` with one `ReadAhead`. Opening one plans the following ones, and a
+run may extend into their chunks. A scan starts only runs that begin in its own chunks. Otherwise a narrow build side
+would read all its buckets at once, and leave the probe side no budget for long runs.
+
+The model is `real-node-2` at scale factor 3: 730 MB of memory, disks of 14.4 MB/s with seeks of 38.4 kB, and stripes that
+were limited to 128 KB for this measurement. The figures are the busiest disk's seconds in one run each. The throttle
+computes them, so the machine's load hardly matters. The later builds also had other changes to joins.
+
+| Query | A scan for each bucket | Runs across buckets | And runs of 40 seek times, not 16 | Bytes over the disks' rate |
+|---|---|---|---|---|
+| q01 | 2.87 | 2.74 | 2.66 | 2.45 |
+| q02 | 3.90 | 3.38 | 3.30 | 2.99 |
+| q03 | 1.39 | 1.36 | 1.36 | 0.85 |
+| q04 | 2.22 | 2.16 | 2.17 | 1.63 |
+| q05 | 2.96 | 2.76 | 2.68 | 2.45 |
+| q06 | 1.05 | 0.93 | 0.92 | 0.67 |
+| q07 | 4.30 | 3.93 | 3.80 | 3.47 |
+| q08 | 2.35 | 2.24 | 2.15 | 2.00 |
+| q09 | 2.04 | 1.78 | 1.73 | 1.61 |
+| q10 | 0.60 | 0.52 | 0.52 | 0.25 |
+| q11 | 7.04 | 6.15 | 6.08 | 5.52 |
+| q12 | 2.66 | 2.41 | 2.32 | 2.14 |
+
+q03, q04, q06 and q10 read a range of dates, which is a separate piece of each bucket's column. Only another file layout
+can save those seeks.

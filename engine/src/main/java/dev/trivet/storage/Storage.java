@@ -31,6 +31,7 @@ import dev.trivet.storage.repair.SectionVerifier;
 import dev.trivet.storage.scan.BufferCache;
 import dev.trivet.storage.scan.ColumnClustering;
 import dev.trivet.storage.scan.ParallelScan;
+import dev.trivet.storage.scan.ReadAhead;
 import dev.trivet.storage.scan.ScanBuffers;
 import dev.trivet.storage.scan.ScanCounters;
 import dev.trivet.storage.scan.ScanRequest;
@@ -200,8 +201,25 @@ public final class Storage implements AutoCloseable {
    */
   public ParallelScan startScan(
       ScanRequest request, int laneCount, ScanCounters counters, CompletableFuture<Void> diskLag) {
+    ParallelScan scan =
+        planScan(request, laneCount, createReadAhead(request.account()), counters, diskLag);
+    scan.startReads();
+    return scan;
+  }
+
+  /** Like {@link #startScan}, but starts no read. Runs of {@code readAhead} may extend into it. */
+  public ParallelScan planScan(
+      ScanRequest request,
+      int laneCount,
+      ReadAhead readAhead,
+      ScanCounters counters,
+      CompletableFuture<Void> diskLag) {
     return new ParallelScan(
-        request, laneCount, scanResources.withNewDeletions(), counters, diskLag);
+        request, laneCount, scanResources.withNewDeletions(), readAhead, counters, diskLag);
+  }
+
+  public ReadAhead createReadAhead(IoAccount account) {
+    return new ReadAhead(scanResources, account);
   }
 
   /** See {@link ColumnClustering#isClustered}. */

@@ -9,6 +9,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.scan.ParallelScan;
+import dev.trivet.storage.scan.ReadAhead;
 import dev.trivet.storage.scan.ScanFilter;
 import dev.trivet.storage.scan.ScanRequest;
 import dev.trivet.storage.table.TableVersion;
@@ -25,14 +26,20 @@ record AttemptTables(
     CompletableFuture<Void> diskLag)
     implements FragmentTables {
   @Override
-  public ParallelScan startScan(Scan scan, int[] buckets, List<ScanFilter> filters, int readOrder) {
+  public ReadAhead createReadAhead() {
+    return storage.createReadAhead(attempt.account);
+  }
+
+  @Override
+  public ParallelScan planScan(
+      Scan scan, int[] buckets, List<ScanFilter> filters, ReadAhead readAhead, int readOrder) {
     int[] storageIndexes = new int[scan.columns().size()];
     Column[] columns = new Column[storageIndexes.length];
     for (int index = 0; index < columns.length; index++) {
       storageIndexes[index] = scan.columns().get(index).storageIndex();
       columns[index] = scan.columns().get(index).column();
     }
-    return storage.startScan(
+    return storage.planScan(
         new ScanRequest(
             findTable(scan),
             buckets,
@@ -44,6 +51,7 @@ record AttemptTables(
             attempt.account,
             readOrder),
         attempt.laneCount,
+        readAhead,
         profiler.getScanCounters(scan),
         diskLag);
   }
@@ -51,11 +59,6 @@ record AttemptTables(
   @Override
   public boolean isClustered(Scan scan, int[] buckets, ScanColumn column) {
     return storage.isClustered(findTable(scan), buckets, column.storageIndex(), column.domain());
-  }
-
-  @Override
-  public boolean expectsDiskReads() {
-    return !attempt.request.options().usesBufferCache() || storage.hasRecentCacheMisses();
   }
 
   @Override

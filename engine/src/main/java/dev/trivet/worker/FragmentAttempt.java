@@ -134,6 +134,11 @@ final class FragmentAttempt implements FragmentInputs {
   }
 
   @Override
+  public boolean expectsDiskReads() {
+    return !request.options().usesBufferCache() || worker.storage.hasRecentCacheMisses();
+  }
+
+  @Override
   public FragmentTables getTables() {
     return new AttemptTables(
         this, worker.storage, analysis.getProfiler(), batchRowCount, monitoring.diskLag);

@@ -97,14 +97,13 @@ public final class FragmentExecutor {
   }
 
   private void runTask(Scope scope, IntFunction<List<BatchSink>> taskOutputs) {
-    Pipeline pipeline = prepare(analysis.getRoot(), scope);
     ScanScheduler scheduler = scope.scanScheduler;
-    if (scheduler.hasSeveralScans() && inputs.getTables().expectsDiskReads()) {
-      FragmentTables tables = inputs.getTables();
-      fork(
-          () ->
-              scheduler.prefetchScans(
-                  tables, new PruningPredictor(analysis, tables, scope.buckets)));
+    if (inputs.expectsDiskReads()) {
+      scheduler.enablePrefetch(new PruningPredictor(analysis, inputs.getTables(), scope.buckets));
+    }
+    Pipeline pipeline = prepare(analysis.getRoot(), scope);
+    if (scheduler.needsPrefetchThread()) {
+      fork(() -> scheduler.prefetchScans(inputs.getTables()));
     }
     pipeline.run(taskOutputs.apply(scope.task));
     scheduler.discardScans();

@@ -16,6 +16,11 @@ public interface FragmentInputs {
     throw new IllegalStateException("a local plan scans no table");
   }
 
+  /** Returns false if there are no tables, or the buffer cache is expected to serve all scans. */
+  default boolean expectsDiskReads() {
+    return false;
+  }
+
   List<BatchReader> openOutput(ReadOutput node, int task);
 
   Checkpoints getCheckpoints();

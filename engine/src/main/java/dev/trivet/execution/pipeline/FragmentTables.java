@@ -4,6 +4,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.scan.ParallelScan;
+import dev.trivet.storage.scan.ReadAhead;
 import dev.trivet.storage.scan.ScanFilter;
 import java.util.List;
 import java.util.Optional;
@@ -11,8 +12,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** A fragment's access to a worker's stored tables. */
 public interface FragmentTables {
-  /** Starts reading {@code scan}. Disks serve the fragment's lowest {@code readOrder} first. */
-  ParallelScan startScan(Scan scan, int[] buckets, List<ScanFilter> filters, int readOrder);
+  ReadAhead createReadAhead();
+
+  /** Plans the reads of {@code scan}. Disks serve the fragment's lowest {@code readOrder} first. */
+  ParallelScan planScan(
+      Scan scan, int[] buckets, List<ScanFilter> filters, ReadAhead readAhead, int readOrder);
 
   /**
    * Returns the scan's columns of all rows of its table, unfiltered, if the node can get a copy.
@@ -21,9 +25,6 @@ public interface FragmentTables {
 
   /** Returns whether a filter on {@code column} is likely to exclude whole pages. */
   boolean isClustered(Scan scan, int[] buckets, ScanColumn column);
-
-  /** Returns false if the buffer cache is expected to serve all scans. */
-  boolean expectsDiskReads();
 
   /**
    * Returns a future that completes once the disks are about to become idle and the read-ahead

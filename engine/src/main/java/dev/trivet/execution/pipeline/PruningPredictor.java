@@ -19,7 +19,7 @@ import java.util.Map;
 
 /**
  * Predicts whether the filters that a scan does not have yet will exclude pages, in which case
- * reading it early would waste the disks' time. Not thread-safe.
+ * reading it early would waste the disks' time.
  */
 final class PruningPredictor {
   /** A build that scans this fraction of its table is taken to have keys in all of their range. */
@@ -52,7 +52,7 @@ final class PruningPredictor {
     }
   }
 
-  boolean expectsPruning(Scan scan, Scope scope) {
+  synchronized boolean expectsPruning(Scan scan, Scope scope) {
     PruningFilters filters = pruningFilters.computeIfAbsent(scan, this::findPruningFilters);
     for (RuntimeFilter.Target target : filters.targets) {
       Level level = analysis.getFilterLevel(target.id());

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Scans the buckets of one scope. Its {@link ScanScheduler} may start the reads before it runs. */
@@ -25,9 +27,11 @@ final class ScanPipeline implements Pipeline {
   private final List<Column> columns = new ArrayList<>();
   private final int readOrder;
 
-  // Guarded by this.
-  private @Nullable ParallelScan startedScan;
-  private int startedBucketCount;
+  private final ScanSeries series;
+
+  // Guarded by series.
+  private @Nullable ParallelScan plannedScan;
+  private int plannedBucketCount;
   private boolean acceptsPrefetch = true;
 
   ScanPipeline(FragmentExecutor executor, Scan scan, Scope scope) {
@@ -37,7 +41,11 @@ final class ScanPipeline implements Pipeline {
     for (ScanColumn column : scan.columns()) {
       columns.add(column.column());
     }
-    readOrder = scope.scanScheduler.addScan(this);
+    series = scope.scanScheduler.getSeries(scan);
+    synchronized (series) {
+      series.unplannedScans.add(this);
+      readOrder = scope.scanScheduler.addScan(this);
+    }
   }
 
   @Override
@@ -62,55 +70,79 @@ final class ScanPipeline implements Pipeline {
   /**
    * Starts the next reads, and returns false if there are none or they are likely to be useless.
    */
-  synchronized boolean tryPrefetch(PruningPredictor predictor) {
-    if (!acceptsPrefetch || predictor.expectsPruning(scan, scope)) {
-      return false;
-    }
-    try (WorkMeter.Activation _ = executor.getProfiler(scan).meter.activate()) {
-      if (startedScan == null) {
-        startedScan = startScan(createFilters());
+  boolean tryPrefetch() {
+    synchronized (series) {
+      if (!acceptsPrefetch || !scope.scanScheduler.allowsEarlyReads(scan, scope)) {
+        return false;
       }
-      acceptsPrefetch = startedScan.prefetchRuns();
+      try (WorkMeter.Activation _ = executor.getProfiler(scan).meter.activate()) {
+        acceptsPrefetch = planSeries(this::createFilters).prefetchRuns();
+      }
+      return true;
     }
-    return true;
   }
 
   /** Ends prefetching, and cancels the reads that no reader has taken over. */
-  synchronized void discard() {
-    acceptsPrefetch = false;
-    discardStartedScan();
+  void discard() {
+    synchronized (series) {
+      acceptsPrefetch = false;
+      series.unplannedScans.remove(this);
+      discardPlannedScan();
+    }
     scope.scanScheduler.removeScan(this);
   }
 
-  private synchronized List<BatchReader> openReaders() {
+  private List<BatchReader> openReaders() {
     List<List<ScanFilter>> laneFilters = new ArrayList<>();
     while (laneFilters.size() < executor.getLaneCount()) {
       laneFilters.add(createFilters());
     }
-    if (startedScan != null
-        && !scan.runtimeFilters().isEmpty()
-        && (selectBuckets().length < startedBucketCount || startedScan.isPlanStale())) {
-      discardStartedScan();
+    synchronized (series) {
+      if (plannedScan != null
+          && !scan.runtimeFilters().isEmpty()
+          && (selectBuckets().length < plannedBucketCount || plannedScan.isPlanStale())) {
+        discardPlannedScan();
+      }
+      ParallelScan ownScan =
+          planSeries(laneFilters.size() == 1 ? laneFilters::getFirst : this::createFilters);
+      ownScan.startReads();
+      List<BatchReader> readers = ownScan.openReaders(laneFilters);
+      plannedScan = null;
+      discard();
+      return readers;
     }
-    if (startedScan == null) {
-      startedScan = startScan(laneFilters.size() == 1 ? laneFilters.getFirst() : createFilters());
-    }
-    List<BatchReader> readers = startedScan.openReaders(laneFilters);
-    startedScan = null;
-    discard();
-    return readers;
   }
 
-  private ParallelScan startScan(List<ScanFilter> filters) {
+  /** Plans this scan, and around it those of its series into which its disk runs may extend. */
+  private ParallelScan planSeries(Supplier<List<ScanFilter>> filters) {
+    planOtherScans(other -> other.readOrder < readOrder);
+    ParallelScan ownScan = plannedScan == null ? planScan(filters.get()) : plannedScan;
+    planOtherScans(_ -> series.getReadAhead(executor.inputs.getTables()).acceptsRowGroups());
+    return ownScan;
+  }
+
+  private void planOtherScans(Predicate<ScanPipeline> condition) {
+    ScanPipeline other;
+    while ((other = series.unplannedScans.peek()) != null
+        && condition.test(other)
+        && scope.scanScheduler.allowsEarlyReads(scan, other.scope)) {
+      other.planScan(other.createFilters()).chargeRetainedBytes();
+    }
+  }
+
+  private ParallelScan planScan(List<ScanFilter> filters) {
+    series.unplannedScans.remove(this);
     int[] buckets = selectBuckets();
-    startedBucketCount = buckets.length;
-    return executor.inputs.getTables().startScan(scan, buckets, filters, readOrder);
+    plannedBucketCount = buckets.length;
+    FragmentTables tables = executor.inputs.getTables();
+    plannedScan = tables.planScan(scan, buckets, filters, series.getReadAhead(tables), readOrder);
+    return plannedScan;
   }
 
-  private void discardStartedScan() {
-    if (startedScan != null) {
-      startedScan.discard();
-      startedScan = null;
+  private void discardPlannedScan() {
+    if (plannedScan != null) {
+      plannedScan.discard();
+      plannedScan = null;
     }
   }
 

@@ -1,10 +1,13 @@
 package dev.trivet.execution.pipeline;
 
 import dev.trivet.io.Futures;
+import dev.trivet.plan.PlanNode.Scan;
+import java.util.IdentityHashMap;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The scans of one task that have not started, in the order of need: builds before their probes,
@@ -13,7 +16,24 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ScanScheduler {
   private final Queue<ScanPipeline> waitingScans = new ConcurrentLinkedQueue<>();
   private final AtomicInteger scanCount = new AtomicInteger();
+  private final IdentityHashMap<Scan, ScanSeries> seriesByNode = new IdentityHashMap<>();
+  private volatile @Nullable PruningPredictor predictor;
   private volatile CompletableFuture<Void> stateChange = new CompletableFuture<>();
+
+  /** Lets scans read before they run. Call it before any scan is added. */
+  void enablePrefetch(PruningPredictor newPredictor) {
+    predictor = newPredictor;
+  }
+
+  /** Returns whether the scan may read before its runtime filters are built. */
+  boolean allowsEarlyReads(Scan scan, Scope scope) {
+    PruningPredictor current = predictor;
+    return current != null && !current.expectsPruning(scan, scope);
+  }
+
+  synchronized ScanSeries getSeries(Scan scan) {
+    return seriesByNode.computeIfAbsent(scan, _ -> new ScanSeries());
+  }
 
   /** Returns the position of {@code scan} in the order of need, from 1. */
   int addScan(ScanPipeline scan) {
@@ -21,8 +41,8 @@ final class ScanScheduler {
     return scanCount.incrementAndGet();
   }
 
-  boolean hasSeveralScans() {
-    return scanCount.get() > 1;
+  boolean needsPrefetchThread() {
+    return predictor != null && scanCount.get() > 1;
   }
 
   void removeScan(ScanPipeline scan) {
@@ -36,7 +56,7 @@ final class ScanScheduler {
   }
 
   /** Returns once every scan has started or has been discarded. */
-  void prefetchScans(FragmentTables tables, PruningPredictor predictor) {
+  void prefetchScans(FragmentTables tables) {
     while (true) {
       CompletableFuture<Void> change = new CompletableFuture<>();
       stateChange = change;
@@ -46,7 +66,7 @@ final class ScanScheduler {
       CompletableFuture<Void> signal = tables.getPrefetchSignal();
       if (!signal.isDone()) {
         Futures.await(CompletableFuture.anyOf(signal, change));
-      } else if (!prefetchNextScan(predictor)) {
+      } else if (!prefetchNextScan()) {
         Futures.await(change);
       }
     }
@@ -57,10 +77,10 @@ final class ScanScheduler {
     waitingScans.forEach(ScanPipeline::discard);
   }
 
-  private boolean prefetchNextScan(PruningPredictor predictor) {
+  private boolean prefetchNextScan() {
     Futures.checkInterrupted();
     for (ScanPipeline scan : waitingScans) {
-      if (scan.tryPrefetch(predictor)) {
+      if (scan.tryPrefetch()) {
         return true;
       }
     }

@@ -29,6 +29,7 @@ record TableCopyPipeline(FragmentExecutor executor, Scan scan, Scope scope) impl
       return;
     }
     ScanPipeline filterSource = new ScanPipeline(executor, scan, scope);
+    filterSource.discard(); // It never runs, so it must not be prefetched.
     filterSource.awaitRuntimeFilters();
     readers.set(0, copy.get());
     executor.transferRows(

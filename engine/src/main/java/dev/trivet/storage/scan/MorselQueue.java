@@ -1,5 +1,8 @@
 package dev.trivet.storage.scan;
 
+import static dev.trivet.storage.scan.ReadAhead.HORIZON_BUDGET_COUNT;
+import static dev.trivet.storage.scan.ReadAhead.MAX_METADATA_FRACTION;
+
 import dev.trivet.storage.file.StripedFileReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,59 +16,74 @@ public final class MorselQueue {
   /** Each lane that shares a row group builds its decoding tables, at the cost of a few pages. */
   private static final int MIN_MORSEL_PAGE_COUNT = 16;
 
-  /** Runs end where the planned row groups do, so those cover several read-ahead budgets. */
-  private static final int HORIZON_BUDGET_COUNT = 4;
-
-  /** The metadata of the planned row groups may take this fraction of the read-ahead budget. */
-  private static final double MAX_METADATA_FRACTION = 0.125;
-
   /** The pages {@code rowGroup.pages[startIndex]} up to {@code rowGroup.pages[endIndex]}. */
   record Morsel(RowGroupRead rowGroup, int startIndex, int endIndex) {}
 
   private final RowGroupPlanner planner;
   private final ReadAhead readAhead;
+  private final int readOrder;
   private final int laneCount;
   private final long budgetBytes;
   private final Deque<RowGroupRead> rowGroups = new ArrayDeque<>();
   private final CompletableFuture<Void> scanEnd = new CompletableFuture<>();
+  private final Deque<SliceRead> pendingSlices = new ArrayDeque<>();
+  private boolean isConsumed;
+  private long retainedBytes;
   private long metadataBytes;
   private long pageCount;
   private int openReaderCount;
 
-  /** Starts the first reads. */
-  public MorselQueue(
+  /** Plans the first row groups, and reads nothing yet. */
+  MorselQueue(
       ScanRequest request,
       int laneCount,
       ScanResources resources,
+      ReadAhead readAhead,
       ScanCounters counters,
       CompletableFuture<Void> diskLag) {
     this.laneCount = laneCount;
     openReaderCount = laneCount;
     budgetBytes = resources.buffers().getBudgetBytes();
     planner = new RowGroupPlanner(request, resources, counters);
-    readAhead = new ReadAhead(resources, request.account(), request.readOrder());
+    this.readAhead = readAhead;
+    readOrder = request.readOrder();
     if (diskLag.isDone()) {
       readAhead.moveToReplicas();
     }
-    try (StripedFileReader files = new StripedFileReader()) {
-      startReads(files);
-    } catch (RuntimeException e) {
-      readAhead.close(); // The caller has no reader to close, and the budget is shared.
-      throw e;
-    }
+    planRowGroups(false);
     // diskLag outlives the scan. anyOf removes its reference to this queue once scanEnd completes.
     var _ =
         CompletableFuture.anyOf(diskLag, scanEnd)
             .thenRun(
                 () -> {
                   if (!scanEnd.isDone()) {
-                    Thread.startVirtualThread(this::moveToReplicas);
+                    Thread.startVirtualThread(readAhead::moveToReplicas);
                   }
                 });
   }
 
+  synchronized void startFirstReads() {
+    try (StripedFileReader files = new StripedFileReader()) {
+      startReads(files);
+    } catch (RuntimeException e) {
+      close(); // The caller has no reader to close, and the budget is shared.
+      throw e;
+    }
+  }
+
+  /** Charges the read-ahead budget for the planned row groups, until a lane takes the first. */
+  synchronized void chargeRetainedBytes() {
+    long bytes = 0;
+    for (RowGroupRead rowGroup : rowGroups) {
+      bytes += rowGroup.getRetainedBytes();
+    }
+    setRetainedBytes(bytes);
+  }
+
   /** Returns the next morsel, whose bytes may not have arrived yet, or null at the end. */
   synchronized @Nullable Morsel takeMorsel() {
+    isConsumed = true;
+    setRetainedBytes(0);
     RowGroupRead rowGroup = findNextRowGroup();
     if (rowGroup == null) {
       return null;
@@ -96,15 +114,11 @@ public final class MorselQueue {
 
   /** See {@link ParallelScan#prefetchRuns}. */
   synchronized boolean prefetchRuns() {
-    long retainedBytes = 0;
-    for (RowGroupRead rowGroup : rowGroups) {
-      retainedBytes += rowGroup.getRetainedBytes();
-    }
-    readAhead.setRetainedBytes(retainedBytes);
+    chargeRetainedBytes();
     try (StripedFileReader files = new StripedFileReader()) {
-      readAhead.prefetchRuns(files);
+      readAhead.prefetchRuns(pendingSlices, files);
     }
-    return readAhead.hasPendingSlices();
+    return readAhead.hasPendingSlices(pendingSlices);
   }
 
   /** See {@link ParallelScan#isPlanStale}. */
@@ -127,14 +141,19 @@ public final class MorselQueue {
     planner.revertCounters();
   }
 
-  private void close() {
-    readAhead.close();
-    rowGroups.clear();
-    scanEnd.complete(null);
+  private void setRetainedBytes(long bytes) {
+    if (bytes != retainedBytes) {
+      readAhead.addRetainedBytes(bytes - retainedBytes);
+      retainedBytes = bytes;
+    }
   }
 
-  private synchronized void moveToReplicas() {
-    readAhead.moveToReplicas();
+  private void close() {
+    setRetainedBytes(0);
+    rowGroups.forEach(readAhead::releaseRowGroup);
+    pendingSlices.clear();
+    rowGroups.clear();
+    scanEnd.complete(null);
   }
 
   /** Skips the row groups that filters have come to exclude since they were planned. */
@@ -163,8 +182,8 @@ public final class MorselQueue {
 
   private void startReads(StripedFileReader files) {
     do {
-      readAhead.startRuns(files);
-    } while (!readAhead.hasPendingSlices()
+      readAhead.startRuns(pendingSlices, isConsumed, files);
+    } while (!readAhead.hasPendingSlices(pendingSlices)
         && 2 * metadataBytes < MAX_METADATA_FRACTION * budgetBytes
         && planRowGroups(false));
   }
@@ -189,7 +208,7 @@ public final class MorselQueue {
         pendingBytes += slice.isPending ? slice.length : 0;
       }
     }
-    readAhead.addRowGroups(planned);
+    pendingSlices.addAll(readAhead.addRowGroups(planned, readOrder));
     return !planned.isEmpty();
   }
 }

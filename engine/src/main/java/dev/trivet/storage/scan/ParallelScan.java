@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A scan whose reads have started, and whose lanes may start later. Its owner calls either {@link
- * #openReaders} or {@link #discard}, once.
+ * A scan whose first row groups are planned, and whose reads and lanes may start later. Its owner
+ * calls either {@link #openReaders} or {@link #discard}, once.
  */
 public final class ParallelScan {
   private final ScanRequest request;
@@ -18,11 +18,21 @@ public final class ParallelScan {
       ScanRequest request,
       int laneCount,
       ScanResources resources,
+      ReadAhead readAhead,
       ScanCounters counters,
       CompletableFuture<Void> diskLag) {
     this.request = request;
     this.counters = counters;
-    morsels = new MorselQueue(request, laneCount, resources, counters, diskLag);
+    morsels = new MorselQueue(request, laneCount, resources, readAhead, counters, diskLag);
+  }
+
+  public void startReads() {
+    morsels.startFirstReads();
+  }
+
+  /** Charges the read-ahead budget for the plan of a scan whose lanes start later. */
+  public void chargeRetainedBytes() {
+    morsels.chargeRetainedBytes();
   }
 
   /** Starts further reads before any lane needs them, and returns whether more remain. */

@@ -4,22 +4,24 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskRates;
 import dev.trivet.storage.file.StripedFileReader;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns a scan's slices into long disk runs, and keeps as many queued as its budget allows.
+ * Turns the slices of one or more scans into long disk runs, and keeps as many queued as its budget
+ * allows.
  *
  * <p>A run starts at the first slice that the scan lacks and follows the file, over row groups and
  * buckets. So each column is read at its own pace: a narrow one in a single run, a wide one in
  * many. A run is split over buffers that are released one by one. The runs that a lane waits for
- * ignore the budget, so scans cannot block each other. Not thread-safe.
+ * ignore the budget, so scans cannot block each other. Each scan keeps its own queue of pending
+ * slices, in the order of need; those that an earlier run has taken are dropped at its head.
  */
-final class ReadAhead {
+public final class ReadAhead {
   /** A scan of less than this fraction of a run delays no other, so its reads are served first. */
   private static final double SHORT_SCAN_RUN_FRACTION = 1.0 / 8;
 
@@ -29,27 +31,36 @@ final class ReadAhead {
    */
   private static final double MIN_RUN_BUDGET_FRACTION = 1.0 / 64;
 
+  /** Runs end where the planned row groups do, so those cover several read-ahead budgets. */
+  static final int HORIZON_BUDGET_COUNT = 4;
+
+  /** The metadata of the planned row groups may take this fraction of the read-ahead budget. */
+  static final double MAX_METADATA_FRACTION = 0.125;
+
+  /**
+   * If the budget allows it, a run lasts several turns of its disk, and reaches 98% of its rate.
+   */
+  private static final int SEEKS_PER_LONG_RUN = 40;
+
   private final ScanResources resources;
-  private final int readOrder;
   private final IoAccount account;
   private final long maxGapBytes;
   private final long efficientRunBytes;
 
-  /** In the order of need. Slices that an earlier run has taken are dropped at the head. */
-  private final Deque<SliceRead> pendingSlices = new ArrayDeque<>();
+  /** The pending slices that a slice of a later row group may follow. */
+  private final Set<SliceRead> lastSlices = new LinkedHashSet<>();
 
   private final Set<BufferRead> reads = new LinkedHashSet<>();
   private long plannedBytes;
+  private long pendingBytes;
   private long heldBytes;
 
-  /** The part of {@link #heldBytes} that a prefetched scan retains outside its buffers. */
+  /** The part of {@link #heldBytes} that scans without lanes retain outside the buffers. */
   private long retainedBytes;
 
-  private boolean isConsumed;
   private boolean hasDiskLag;
 
-  ReadAhead(ScanResources resources, IoAccount account, int readOrder) {
-    this.readOrder = readOrder;
+  public ReadAhead(ScanResources resources, IoAccount account) {
     this.resources = resources;
     this.account = account;
     List<Disk> disks = resources.disks();
@@ -59,41 +70,57 @@ final class ReadAhead {
     }
     // Each disk sees only its stripes of a gap or a run.
     maxGapBytes = rates.getSeekBytes() * disks.size();
-    efficientRunBytes =
-        Math.max(
-                rates.getRequestBytes(),
-                (long) (MIN_RUN_BUDGET_FRACTION * resources.buffers().getBudgetBytes()))
-            * disks.size();
+    long minRunBytes = (long) (MIN_RUN_BUDGET_FRACTION * resources.buffers().getBudgetBytes());
+    long runBytes = Math.max(rates.getRequestBytes(), SEEKS_PER_LONG_RUN * rates.getSeekBytes());
+    efficientRunBytes = Math.max(minRunBytes, runBytes) * disks.size();
   }
 
-  /** Adds the next row groups. No run extends beyond them. */
-  void addRowGroups(List<RowGroupRead> rowGroups) {
+  /** Returns whether the row groups of another scan would make runs longer, and fit the budget. */
+  public synchronized boolean acceptsRowGroups() {
+    long budgetBytes = resources.buffers().getBudgetBytes();
+    return pendingBytes > 0
+        && pendingBytes < HORIZON_BUDGET_COUNT * budgetBytes
+        && retainedBytes < MAX_METADATA_FRACTION * budgetBytes;
+  }
+
+  /** Adds the next row groups, and returns their pending slices. No run extends beyond them. */
+  synchronized List<SliceRead> addRowGroups(List<RowGroupRead> rowGroups, int readOrder) {
     List<SliceRead> slices = new ArrayList<>();
     for (RowGroupRead rowGroup : rowGroups) {
       int previousCount = slices.size();
       for (SliceRead slice : rowGroup.slices) {
         if (slice.isPending) {
+          slice.readOrder = readOrder;
           slices.add(slice);
           plannedBytes += slice.length;
+          pendingBytes += slice.length;
         }
       }
       divideBudget(slices.subList(previousCount, slices.size()));
     }
-    SliceLinker.linkSuccessors(slices, maxGapBytes);
-    pendingSlices.addAll(slices);
+    if (!slices.isEmpty()) {
+      List<SliceRead> linkedSlices = new ArrayList<>(lastSlices);
+      linkedSlices.addAll(slices);
+      SliceLinker.linkSuccessors(linkedSlices, maxGapBytes);
+      lastSlices.clear();
+      for (SliceRead slice : slices) {
+        if (slice.successor == null) {
+          lastSlices.add(slice);
+        }
+      }
+    }
+    return slices;
   }
 
-  boolean hasPendingSlices() {
-    while (!pendingSlices.isEmpty() && !pendingSlices.element().isPending) {
-      pendingSlices.remove();
+  synchronized boolean hasPendingSlices(Deque<SliceRead> slices) {
+    while (!slices.isEmpty() && !slices.element().isPending) {
+      slices.remove();
     }
-    return !pendingSlices.isEmpty();
+    return !slices.isEmpty();
   }
 
   /** Starts the runs that {@code rowGroup} still lacks. */
-  void requireRowGroup(RowGroupRead rowGroup, StripedFileReader files) {
-    isConsumed = true;
-    setRetainedBytes(0);
+  synchronized void requireRowGroup(RowGroupRead rowGroup, StripedFileReader files) {
     for (SliceRead slice : rowGroup.slices) {
       if (slice.isPending) {
         startRun(slice, getRunBytes(slice), files);
@@ -101,41 +128,36 @@ final class ReadAhead {
     }
   }
 
-  /** Starts the next runs while they fit the budget. */
-  void startRuns(StripedFileReader files) {
-    startRuns(files, resources.buffers().getLimitBytes(heldBytes, isConsumed));
+  /**
+   * Starts the next runs of {@code slices} while they fit the budget.
+   *
+   * @param isConsumed whether a lane has started to read their scan
+   */
+  synchronized void startRuns(
+      Deque<SliceRead> slices, boolean isConsumed, StripedFileReader files) {
+    fillBudget(slices, resources.buffers().getLimitBytes(heldBytes, isConsumed), files);
   }
 
   /** Starts the next run, and further ones while they fit the budget for prefetching. */
-  void prefetchRuns(StripedFileReader files) {
-    if (hasPendingSlices()) {
-      startRun(pendingSlices.element(), getRunBytes(pendingSlices.element()), files);
+  synchronized void prefetchRuns(Deque<SliceRead> slices, StripedFileReader files) {
+    if (hasPendingSlices(slices)) {
+      startRun(slices.element(), getRunBytes(slices.element()), files);
     }
-    startRuns(files, resources.buffers().getPrefetchLimitBytes(heldBytes));
+    fillBudget(slices, resources.buffers().getPrefetchLimitBytes(heldBytes), files);
   }
 
-  /** Charges the budget for memory other than buffers, until a lane starts to read the scan. */
-  void setRetainedBytes(long bytes) {
-    if (bytes != retainedBytes) {
-      setHeldBytes(heldBytes + bytes - retainedBytes);
-      retainedBytes = bytes;
-    }
-  }
-
-  private void startRuns(StripedFileReader files, long limitBytes) {
-    while (hasPendingSlices()) {
-      long runBytes = getRunBytes(pendingSlices.element());
-      if (heldBytes + runBytes > limitBytes) {
-        return;
-      }
-      startRun(pendingSlices.element(), runBytes, files);
-    }
+  /** Charges the budget for memory other than buffers; {@code bytes} is negative for a release. */
+  synchronized void addRetainedBytes(long bytes) {
+    retainedBytes += bytes;
+    setHeldBytes(heldBytes + bytes);
   }
 
   /** Releases the slices of a row group that is finished or no longer needed. */
-  void releaseRowGroup(RowGroupRead rowGroup) {
+  synchronized void releaseRowGroup(RowGroupRead rowGroup) {
     for (SliceRead slice : rowGroup.slices) {
-      slice.isPending = false;
+      if (slice.isPending) {
+        takeSlice(slice);
+      }
       BufferRead read = slice.getSource();
       if (read != null && read.releaseSlice() && reads.remove(read)) {
         setHeldBytes(heldBytes - read.length);
@@ -145,16 +167,26 @@ final class ReadAhead {
   }
 
   /** Reads what the disks have not delivered yet, and all later runs, from the other replicas. */
-  void moveToReplicas() {
+  synchronized void moveToReplicas() {
     hasDiskLag = true;
     reads.forEach(BufferRead::cancelLocalRead);
   }
 
-  void close() {
-    setHeldBytes(0);
-    reads.forEach(BufferRead::close);
-    reads.clear();
-    pendingSlices.clear();
+  private void fillBudget(Deque<SliceRead> slices, long limitBytes, StripedFileReader files) {
+    while (hasPendingSlices(slices)) {
+      long runBytes = getRunBytes(slices.element());
+      if (heldBytes + runBytes > limitBytes) {
+        return;
+      }
+      startRun(slices.element(), runBytes, files);
+    }
+  }
+
+  /** Ends the pending state of {@code slice}, and returns its successor. */
+  private @Nullable SliceRead takeSlice(SliceRead slice) {
+    pendingBytes -= slice.length;
+    lastSlices.remove(slice);
+    return slice.takeSuccessor();
   }
 
   /**
@@ -186,19 +218,19 @@ final class ReadAhead {
     SliceRead next = first;
     do {
       if (!slices.isEmpty() && bufferBytes + next.length > resources.buffers().getMaxLength()) {
-        startBuffer(slices, files);
+        startBuffer(slices, first.readOrder, files);
         slices = new ArrayList<>();
         bufferBytes = 0;
       }
       slices.add(next);
       runBytes += next.length;
       bufferBytes += next.length;
-      next = next.takeSuccessor();
+      next = takeSlice(next);
     } while (next != null && next.isPending && runBytes + next.length <= maxRunBytes);
-    startBuffer(slices, files);
+    startBuffer(slices, first.readOrder, files);
   }
 
-  private void startBuffer(List<SliceRead> slices, StripedFileReader files) {
+  private void startBuffer(List<SliceRead> slices, int readOrder, StripedFileReader files) {
     BufferRead read = new BufferRead(resources, slices, account);
     reads.add(read);
     setHeldBytes(heldBytes + read.length);

@@ -22,12 +22,15 @@ final class SliceRead {
   /** The fraction of the scan's budget for a run that starts here. */
   double budgetFraction;
 
+  /** The {@link ScanRequest#readOrder} of a run that starts here. */
+  int readOrder;
+
   /** Whether the slice is needed, not cached and not yet requested. */
-  boolean isPending;
+  volatile boolean isPending;
 
   private final @Nullable BufferCache cache;
   private @Nullable ChunkBlocks blocks;
-  private @Nullable BufferRead source;
+  private volatile @Nullable BufferRead source;
   private int sourceOffset;
 
   SliceRead(ScanSection section, Slice slice, @Nullable BufferCache cache) {

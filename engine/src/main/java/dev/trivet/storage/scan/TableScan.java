@@ -44,7 +44,15 @@ public final class TableScan implements BatchReader {
   /** Opens a scan with one lane. */
   public static TableScan open(ScanRequest request, ScanResources resources) {
     ScanCounters counters = new ScanCounters();
-    var morsels = new MorselQueue(request, 1, resources, counters, new CompletableFuture<>());
+    var morsels =
+        new MorselQueue(
+            request,
+            1,
+            resources,
+            new ReadAhead(resources, request.account()),
+            counters,
+            new CompletableFuture<>());
+    morsels.startFirstReads();
     return new TableScan(request, request.filters(), morsels, counters);
   }
 

@@ -19,6 +19,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.io.Futures;
 import dev.trivet.io.TokenBucket;
+import dev.trivet.io.WorkMeter;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskRates;
 import dev.trivet.storage.EventTable;
@@ -209,6 +210,48 @@ class ScanTest {
         scan.account().getDiskBusySeconds() * rate
             - (double) scan.account().getDiskBytes() / disks.size();
     assertThat(Math.round(seekBytes / StorageCluster.SEEK_BYTES)).isOne();
+  }
+
+  @Test
+  void scansThatShareAReadAheadShareARunAndOutlastADiscardedOne() {
+    int rate = 100_000_000;
+    StorageCluster.Node node = cluster.getNode("b");
+    for (Disk disk : node.disks()) {
+      disk.getThrottle().setRate(rate);
+      disk.setRates(new DiskRates(rate, (double) StorageCluster.SEEK_BYTES / rate));
+    }
+    ScanRequest whole = createScan(table, new int[] {ID, ITEM, CODE}, List.of(), 2048, false);
+    ReadAhead readAhead = node.storage().createReadAhead(whole.account());
+    List<ScanRequest> requests = new ArrayList<>();
+    List<ParallelScan> scans = new ArrayList<>();
+    for (int bucket : whole.buckets()) {
+      requests.add(
+          new ScanRequest(
+              table,
+              new int[] {bucket},
+              whole.columnIndexes(),
+              List.of(),
+              whole.outputIndexes(),
+              2048,
+              false,
+              whole.account()));
+      scans.add(
+          node.storage()
+              .planScan(
+                  requests.getLast(), 1, readAhead, new ScanCounters(), new CompletableFuture<>()));
+    }
+    WorkMeter meter = new WorkMeter();
+    meter.runTask(scans.getFirst()::startReads);
+    WorkMeter singleScanMeter = new WorkMeter();
+    singleScanMeter.runTask(() -> cluster.scanRows("b", requests.getFirst()));
+    assertThat(meter.getReadBytes()).isGreaterThan(singleScanMeter.getReadBytes());
+    scans.getFirst().discard();
+    for (int index = scans.size() - 1; index > 0; index--) {
+      BatchReader reader = scans.get(index).openReaders(List.of(List.of())).getFirst();
+      assertThat(StorageCluster.readRows(reader, whole))
+          .isNotEmpty()
+          .isEqualTo(cluster.scanRows("a", requests.get(index)));
+    }
   }
 
   @Test

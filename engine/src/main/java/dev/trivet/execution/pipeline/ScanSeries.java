@@ -1,0 +1,25 @@
+package dev.trivet.execution.pipeline;
+
+import dev.trivet.storage.scan.ReadAhead;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scans of one plan node over a task's successive ranges and buckets. They share a {@link
+ * ReadAhead}, so that a disk run continues into the buckets of later scans. This object is the lock
+ * of all of them.
+ */
+final class ScanSeries {
+  /** In the order of need. */
+  final Deque<ScanPipeline> unplannedScans = new ArrayDeque<>();
+
+  private @Nullable ReadAhead readAhead;
+
+  ReadAhead getReadAhead(FragmentTables tables) {
+    if (readAhead == null) {
+      readAhead = tables.createReadAhead();
+    }
+    return readAhead;
+  }
+}
