@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.node.QueryMessages.ReadTableCopy;
+import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterAll;
@@ -165,6 +168,38 @@ class TableCopyTest {
     cluster.startNode(victimId);
     cluster.waitUntilReady();
     assertThat(attemptCount).isGreaterThan(1);
+  }
+
+  /** A task with a committed output moves whole, so one worker runs two. */
+  @Test
+  void tasksOfOneWorkerShareItsCopy() throws SQLException {
+    String victimId = cluster.getWorkerIds().getFirst();
+    AtomicBoolean hasTwoTasks = new AtomicBoolean();
+    for (String nodeId : cluster.getWorkerIds()) {
+      cluster
+          .getNode(nodeId)
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof RunFragment run
+                    && run.isResult()
+                    && !run.options().usesBufferCache()) {
+                  List<String> nodeIds = run.layout().taskNodeIds();
+                  hasTwoTasks.compareAndSet(false, Set.copyOf(nodeIds).size() < nodeIds.size());
+                  if (nodeId.equals(victimId)) {
+                    throw new TrivetException(SqlState.IO_ERROR, "injected error");
+                  }
+                }
+              });
+    }
+    assertExactRows(
+        UNCACHED_COPIES + "SET trivet.mirror_outputs = on",
+"""
+WITH s AS (SELECT id, amount FROM facts WHERE random() < 2)
+SELECT k.name, l.name, count(*) FROM s JOIN s t USING (id)
+LEFT JOIN (kinds k JOIN kinds l ON l.id < k.id) ON k.id = s.amount GROUP BY 1, 2
+""");
+    assertThat(hasTwoTasks).isTrue();
   }
 
   private static void interceptCalls(BiConsumer<String, ReadTableCopy> interceptor) {
