@@ -38,3 +38,15 @@ SELECT sum(id * extract(hour FROM moment)), sum(id * extract(minute FROM moment)
 SELECT sum(CASE WHEN amount > k THEN k ELSE amount END), count(CASE WHEN amount < 0 OR k <= 100 THEN k END),
   count(amount >= 0 AND k <> 7), count(*) FILTER (WHERE amount IS NOT DISTINCT FROM k) FROM grouped;
 --> 3746|573|829|3
+SELECT count(*), sum(row_count * (y + q + m + w + d + weekday + h + (year_start - DATE '1970-01-01'))) FROM
+  (SELECT extract(year FROM moment) AS y, extract(quarter FROM moment::date) AS q, extract(month FROM moment) AS m,
+     extract(week FROM moment) AS w, extract(day FROM moment) AS d, extract(dow FROM moment) AS weekday,
+     extract(hour FROM moment) AS h, date_trunc('year', moment)::date AS year_start, count(*) AS row_count
+   FROM grouped GROUP BY 1, 2, 3, 4, 5, 6, 7, 8) t;
+--> 848|1600494
+SELECT tag, sum(coalesce(total, -1) * id), sum(value_count) FROM (SELECT id, tag, sum(amount) FILTER (WHERE amount > 9) OVER w AS total,
+  count(tag) OVER w AS value_count FROM grouped WINDOW w AS (PARTITION BY k, tag)) t GROUP BY tag;
+--> tag 1|1201466|352
+--> tag 0|1210659|357
+--> tag 2|1209015|356
+--> NULL|371350|0

@@ -39,9 +39,12 @@ public final class BatchSplitter implements BatchSink {
 
   private void splitBatch(Batch batch) {
     BatchGatherer gatherer = new BatchGatherer(batch.columns().length);
+    boolean hasLongStrings = BatchSizes.getMaxStringBytes(batch) > Batch.MAX_STRING_BYTES;
     for (int start = 0, end; start < batch.rowCount() && needsInput(); start = end) {
       end = Math.min(batch.rowCount(), start + maxRowCount);
-      end = BatchSizes.findEnd(row -> BatchSizes.getStringBytes(batch, row), start, end);
+      if (hasLongStrings) {
+        end = BatchSizes.findEnd(row -> BatchSizes.getStringBytes(batch, row), start, end);
+      }
       checkRowBytes(BatchSizes.getStringBytes(batch, start));
       downstream.accept(gatherer.slice(batch, start, end));
     }

@@ -1,6 +1,7 @@
 package dev.trivet.expression;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.expression.kernel.LongKernels;
 import dev.trivet.expression.kernel.ResultBuffer;
@@ -13,6 +14,7 @@ final class LongComparisonFilter implements RowFilter {
   private final Comparison comparison;
   private final Operand left;
   private final Operand right;
+  private final FlagSelector selector = new FlagSelector();
   private final ResultBuffer buffer = new ResultBuffer();
 
   LongComparisonFilter(Comparison comparison, Operand left, Operand right) {
@@ -31,7 +33,7 @@ final class LongComparisonFilter implements RowFilter {
     if (count == batch.rowCount()) {
       long[] flags = buffer.getValues(count);
       LongKernels.compareRows(comparison, a, b, flags, count);
-      kept = LongKernels.retainFlaggedRows(flags, selection, count);
+      kept = LongKernels.retainFlaggedRows(flags, selection, count, selector);
     } else {
       kept = retainRows(a, b, selection, count);
     }

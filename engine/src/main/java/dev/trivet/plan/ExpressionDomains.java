@@ -48,6 +48,8 @@ final class ExpressionDomains {
               && call.arguments().getFirst().type().isLong() ->
           Domain.ofRange(
               call.arguments().stream().anyMatch(operand -> infer(operand).nullable()), 0, 1);
+      case Call call when CalendarDomains.isCalendarCall(call) ->
+          CalendarDomains.inferCall(call, infer(call.arguments().get(1)));
       case Case choice -> {
         List<Expression> results = new ArrayList<>(choice.results());
         results.add(choice.otherwise());
@@ -95,6 +97,9 @@ final class ExpressionDomains {
     if (source.equals(cast.type())
         || (source.isKeyCompatible(DataType.TEXT) && isUnlimitedString)) {
       return input;
+    }
+    if (source.equals(DataType.TIMESTAMP) && cast.type().equals(DataType.DATE)) {
+      return CalendarDomains.convertToDays(input);
     }
     return toDomain(cast.type(), input.nullable(), getBounds(source, input));
   }

@@ -12,6 +12,8 @@ public record RuntimeChoices(Set<Choice> disabled, Set<Choice> forced) {
 
   /** Each has the name of an optimization of the planner's settings, which describe it. */
   public enum Choice {
+    RADIX_PARTITIONS,
+    HASH_WINDOWS,
     ARRAY_TABLES,
     COMPACT_TABLES,
     LOOKUP_CHAINS,

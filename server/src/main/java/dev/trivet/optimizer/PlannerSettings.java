@@ -147,6 +147,10 @@ public record PlannerSettings(
     LOOKUP_CHAINS,
     /** Emitting the strings of a small join table as dictionary codes. */
     PAYLOAD_DICTIONARIES,
+    /** Buffering the input of an aggregate or window, to process it in cache-sized partitions. */
+    RADIX_PARTITIONS,
+    /** Computing a window's aggregates of whole partitions without a sort. */
+    HASH_WINDOWS,
     /** Ending a fragment between two joins, to free the memory of its hash tables. */
     STORED_BOUNDARIES,
     /** Repartitioning by disk rate in a plan that spills, or that stores outputs on disk. */
@@ -227,6 +231,7 @@ public record PlannerSettings(
                 Optimization.PAYLOAD_DICTIONARIES,
                 Optimization.SEMI_JOIN_REDUCTION,
                 Optimization.PARTITION_SPLITTING,
+                Optimization.RADIX_PARTITIONS,
                 Optimization.PARTITION_REUSE,
                 Optimization.RANGE_FILTERS,
                 Optimization.EARLY_PROJECTIONS,

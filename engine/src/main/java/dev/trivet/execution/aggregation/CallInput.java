@@ -42,7 +42,8 @@ final class CallInput {
       LongVector filter = (LongVector) batch.getColumn(filterIndex);
       long[] values = filter.values();
       for (int row = 0; row < rowCount; row++) {
-        skipped[row] = values[row] == 0;
+        // The JIT vectorizes the conversion of an int to a boolean, but not that of a long.
+        skipped[row] = (((int) values[row] ^ 1) & 1) != 0;
       }
       flags = unite(skipped, filter.nulls(), rowCount);
     }

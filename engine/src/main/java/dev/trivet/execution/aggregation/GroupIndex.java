@@ -1,5 +1,6 @@
 package dev.trivet.execution.aggregation;
 
+import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.HeapFootprint;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -26,6 +27,7 @@ final class GroupIndex {
 
   private final int tagBits;
   private final boolean areTagsUnique;
+  private final FlagSelector missSelector = new FlagSelector();
 
   /** Each tag's group number plus one. Either this or {@link #tables} is empty. */
   private int[] directSlots = new int[0];
@@ -151,13 +153,12 @@ final class GroupIndex {
     return signs;
   }
 
-  private static int selectMisses(int[] groups, int rowCount, int[] missedRows) {
-    int missCount = 0;
+  private int selectMisses(int[] groups, int rowCount, int[] missedRows) {
+    byte[] flags = missSelector.getFlags(rowCount);
     for (int row = 0; row < rowCount; row++) {
-      missedRows[missCount] = row;
-      missCount += groups[row] >>> 31;
+      flags[row] = (byte) (groups[row] >>> 31);
     }
-    return missCount;
+    return missSelector.selectRows(rowCount, missedRows);
   }
 
   private int probeDirect(int tag, int newGroup) {

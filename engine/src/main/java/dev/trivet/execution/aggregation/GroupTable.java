@@ -141,7 +141,7 @@ public final class GroupTable {
     return (originalKeys == null ? packedKeys : originalKeys).build();
   }
 
-  void clear() {
+  public void clear() {
     index.clear();
     packedKeys.clear();
     if (originalKeys != null) {

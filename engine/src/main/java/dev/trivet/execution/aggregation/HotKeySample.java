@@ -4,6 +4,11 @@ import java.util.Arrays;
 
 /** Counts the rows of a table, and samples the groups of the latest ones. */
 final class HotKeySample {
+  /** Fewer rows for each cluster or run of a key leave too many for the next operators. */
+  static final int MIN_CLUSTER_ROW_COUNT = 4;
+
+  private static final int LATEST_ROW_COUNT = 256;
+
   /** A key is hot if it has this many of the {@link #RECENT_ROW_COUNT} sampled rows. */
   private static final int HOT_ROW_COUNT = 6;
 
@@ -40,6 +45,21 @@ final class HotKeySample {
       }
     }
     return false;
+  }
+
+  /** Returns whether groups have several rows, but the older half of them no longer gets any. */
+  boolean isClustered(int groupCount) {
+    if (inputRowCount < (long) MIN_CLUSTER_ROW_COUNT * groupCount) {
+      return false;
+    }
+    // The latest rows must all have arrived after the older half of the groups.
+    long latestCount = Math.min(LATEST_ROW_COUNT, sampledRowCount / 4);
+    for (long index = sampledRowCount - latestCount; index < sampledRowCount; index++) {
+      if (recentGroups[(int) (index % RECENT_ROW_COUNT)] < groupCount / 2) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void clear() {

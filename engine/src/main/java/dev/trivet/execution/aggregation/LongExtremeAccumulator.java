@@ -3,7 +3,10 @@ package dev.trivet.execution.aggregation;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.NullMasks;
 import dev.trivet.columnar.Vector;
+import dev.trivet.expression.kernel.LongKernels;
+import dev.trivet.expression.value.TypeRanges;
 
 /**
  * The minimum or maximum of longs. States are encoded so that the result is always the smallest.
@@ -14,6 +17,7 @@ final class LongExtremeAccumulator extends LongStateAccumulator {
 
   private final boolean isFloatingPoint;
   private final long inversion;
+  private final NullMasks nullMasks = new NullMasks();
 
   LongExtremeAccumulator(CallInput input, DataType type, boolean isMaximum) {
     super(input, Long.MAX_VALUE);
@@ -29,10 +33,29 @@ final class LongExtremeAccumulator extends LongStateAccumulator {
       addIntegers(values, groups, batch.rowCount());
       return;
     }
+    if (skipped != null
+        && !isFloatingPoint
+        && TypeRanges.getMagnitudeBound(values, batch.rowCount()) < 0x1p62) {
+      // A skipped row becomes the identity, which no value equals.
+      addWithoutBranches(
+          nullMasks.replaceNulls(values, skipped, Long.MAX_VALUE ^ inversion, batch.rowCount()),
+          groups,
+          batch.rowCount());
+      return;
+    }
     for (int row = 0; row < batch.rowCount(); row++) {
       if (skipped == null || !skipped[row]) {
         combine(groups[row], encode(values[row]));
       }
+    }
+  }
+
+  private void addWithoutBranches(long[] values, int[] groups, int rowCount) {
+    long[] extremes = states;
+    for (int row = 0; row < rowCount; row++) {
+      long state = values[row] ^ inversion;
+      long extreme = extremes[groups[row]];
+      extremes[groups[row]] = extreme ^ ((extreme ^ state) & -LongKernels.testLess(state, extreme));
     }
   }
 

@@ -3,11 +3,13 @@ package dev.trivet.execution.aggregation;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
+import dev.trivet.columnar.RowLayout;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.partition.PartialInput;
 import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,17 +28,13 @@ final class PartialAggregation implements BatchSink {
   /** Beyond this many batches of groups, cache misses cost more than partitioning does. */
   private static final int FULL_TABLE_BATCH_COUNT = 31;
 
-  /** The same, if the keys index an array. */
+  /** The same if the keys index an array, or if partitioning would copy strings. */
   private static final int FULL_ARRAY_BATCH_COUNT = 127;
-
-  /** Fewer rows for each cluster or run of a key leave too many for the next operators. */
-  private static final int MIN_CLUSTER_ROW_COUNT = 4;
-
-  /** The older half of the groups is flushed if under this part of a batch belongs to it. */
-  private static final int MIN_REUSE_DIVISOR = 256;
 
   /** With more rows for each group of a full table, the output costs less than partitioning. */
   private static final int MAX_PARTITIONED_REDUCTION = 12;
+
+  private static final int MAX_PARTITIONED_STRING_REDUCTION = 2;
 
   /** A full table's rows for each group, if random keys are as many as a buffer's rows. */
   private static final double MIN_PARTITIONED_REDUCTION = 1.005;
@@ -50,6 +48,7 @@ final class PartialAggregation implements BatchSink {
   private final BatchSink downstream;
   private final HotKeySample sample = new HotKeySample();
   private final Table table;
+  private final boolean hasStrings;
   private @Nullable PartialInput buffer;
   private boolean hasHotKey;
   private boolean combinesRuns;
@@ -64,6 +63,7 @@ final class PartialAggregation implements BatchSink {
     this.context = context;
     this.downstream = downstream;
     table = new Table();
+    hasStrings = !fields.stream().allMatch(RowLayout::isPacked);
   }
 
   @Override
@@ -72,7 +72,8 @@ final class PartialAggregation implements BatchSink {
       passRows(batch);
     } else if (combinesRuns) {
       Batch runs = table.states.combineRuns(batch);
-      combinesRuns = (runs.rowCount() - 1) * MIN_CLUSTER_ROW_COUNT <= 2 * batch.rowCount();
+      combinesRuns =
+          (runs.rowCount() - 1) * HotKeySample.MIN_CLUSTER_ROW_COUNT <= 2 * batch.rowCount();
       downstream.accept(runs);
     } else if (buffer == null) {
       aggregateRows(batch);
@@ -118,13 +119,15 @@ final class PartialAggregation implements BatchSink {
     long rowCount = sample.getRowCount();
     double reduction = (double) rowCount / table.states.getGroupCount();
     boolean isFull =
-        hasGroups(table.states.isDirect() ? FULL_ARRAY_BATCH_COUNT : FULL_TABLE_BATCH_COUNT);
+        hasGroups(
+            table.states.isDirect() || hasStrings
+                ? FULL_ARRAY_BATCH_COUNT
+                : FULL_TABLE_BATCH_COUNT);
     boolean isReducing = reduction >= ReductionPolicy.MIN_REDUCTION;
     boolean hasStaleGroups =
-        reduction >= MIN_CLUSTER_ROW_COUNT
-            && table.states.getGroupCount() > previousGroupCount
+        table.states.getGroupCount() > previousGroupCount
             && hasGroups(SMALL_TABLE_BATCH_COUNT)
-            && isClustered(groups, batch);
+            && sample.isClustered(table.states.getGroupCount());
     if (!isFull && !hasStaleGroups && table.states.tryReserve(context.getBatchRowCount())) {
       return;
     }
@@ -134,7 +137,8 @@ final class PartialAggregation implements BatchSink {
             && countRuns(groups, batch)
                 <= MAX_RUNS_PER_GROUP * (table.states.getGroupCount() - previousGroupCount) + 1;
     table.endPartition();
-    if (isFull ? reduction < MAX_PARTITIONED_REDUCTION : !isReducing) {
+    int maxReduction = hasStrings ? MAX_PARTITIONED_STRING_REDUCTION : MAX_PARTITIONED_REDUCTION;
+    if (isFull ? reduction < maxReduction : !isReducing) {
       hasHotKey = sample.hasHotKey();
       table.replaceStates();
       chooseMode(isFull && reduction >= MIN_PARTITIONED_REDUCTION, rowCount);
@@ -144,7 +148,10 @@ final class PartialAggregation implements BatchSink {
 
   private void chooseMode(boolean partitionsRows, long observedRowCount) {
     int[] keyIndexes = Column.findIndexes(node.keys(), node.input().outputs());
-    buffer = partitionsRows ? new PartialInput(fields, keyIndexes, context) : null;
+    buffer =
+        partitionsRows && context.getChoices().allows(Choice.RADIX_PARTITIONS)
+            ? new PartialInput(fields, keyIndexes, context)
+            : null;
     unreducedRowCount = partitionsRows ? 0 : observedRowCount * ReductionPolicy.BYPASS_FACTOR;
   }
 
@@ -157,16 +164,6 @@ final class PartialAggregation implements BatchSink {
         IntStream.range(0, batch.rowCount())
             .filter(row -> row == 0 || groups[row] != groups[row - 1])
             .count();
-  }
-
-  private boolean isClustered(int[] groups, Batch batch) {
-    int middleGroup = table.states.getGroupCount() / 2;
-    int maxReuseCount = batch.rowCount() / MIN_REUSE_DIVISOR;
-    int reuseCount = 0;
-    for (int row = 0; row < batch.rowCount() && reuseCount <= maxReuseCount; row++) {
-      reuseCount += (groups[row] - middleGroup) >>> 31;
-    }
-    return reuseCount <= maxReuseCount;
   }
 
   /** The groups, which are flushed at the end of a partition or when memory runs out. */

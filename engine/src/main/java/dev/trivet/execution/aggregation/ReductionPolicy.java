@@ -57,6 +57,7 @@ public final class ReductionPolicy {
     reduction = (double) sample.getRowCount() / groupCount;
     smallReduction = smallReduction == 0 ? reduction : smallReduction;
     return smallTableRowCount > 0
+        || sample.isClustered(groupCount)
         || (groupCount >= SAMPLE_GROUP_COUNT && reduction < MIN_SAMPLE_REDUCTION);
   }
 

@@ -2,6 +2,7 @@ package dev.trivet.execution.partition;
 
 import static dev.trivet.execution.partition.PartitionRun.PARTITION_COUNT;
 
+import dev.trivet.plan.RuntimeChoices.Choice;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -36,6 +37,7 @@ final class PartitionRanges {
 
   /** Passes ranges to {@code reader} until none is left. */
   void readRanges(PartitionReader reader) {
+    Choice.RADIX_PARTITIONS.recordUse();
     int rangeIndex;
     while (reader.needsInput() && (rangeIndex = nextRangeIndex.getAndIncrement()) < rangeCount) {
       if (splitCount >= MIN_SPLIT_COUNT) {

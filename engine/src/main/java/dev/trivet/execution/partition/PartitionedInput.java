@@ -6,6 +6,7 @@ import dev.trivet.columnar.Field;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +32,7 @@ public final class PartitionedInput {
   private final List<Field> fields;
   private final long groupBytes;
   private final int laneCount;
+  private final boolean isForced;
   private final OperatorContext context;
   private final AtomicLong rowCount = new AtomicLong();
   private final AtomicLong reservedBytes = new AtomicLong();
@@ -58,6 +60,7 @@ public final class PartitionedInput {
     this.laneCount = laneCount;
     this.context = context;
     layout = new RowLayout(fields);
+    isForced = context.getChoices().forces(Choice.RADIX_PARTITIONS);
     this.fields = fields;
   }
 
@@ -81,7 +84,8 @@ public final class PartitionedInput {
   }
 
   private boolean isSmall() {
-    return rowCount.get() < (long) RunBuilder.RUN_BATCH_COUNT * context.getBatchRowCount();
+    return !isForced
+        && rowCount.get() < (long) RunBuilder.RUN_BATCH_COUNT * context.getBatchRowCount();
   }
 
   private synchronized long countKeys(LaneBuffer buffer) {
@@ -168,7 +172,7 @@ public final class PartitionedInput {
       }
       long totalRowCount = rowCount.addAndGet(batch.rowCount());
       if (buffer.addRows(batch)) {
-        if (groupBytes != HOLDS_ALL_ROWS) {
+        if (groupBytes != HOLDS_ALL_ROWS && !isForced) {
           long keyCount = countKeys(buffer);
           if (totalRowCount > MAX_ROWS_PER_GROUP * keyCount) {
             return false;

@@ -13,6 +13,8 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.RuntimeChoices;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import java.util.Arrays;
 import java.util.List;
 
@@ -44,9 +46,12 @@ final class PartitionedOperators {
   }
 
   /** Returns whether {@code node} combines rows by keys, of which {@code fields} allow many. */
-  static boolean canPartition(Unary node, List<Field> fields) {
+  static boolean canPartition(Unary node, List<Field> fields, RuntimeChoices choices) {
     return !getKeys(node).isEmpty()
-        && (holdsAllRows(node) || !AggregationOperator.hasFewGroups(getKeyFields(node, fields)));
+        && choices.allows(Choice.RADIX_PARTITIONS)
+        && (choices.forces(Choice.RADIX_PARTITIONS)
+            || holdsAllRows(node)
+            || !AggregationOperator.hasFewGroups(getKeyFields(node, fields)));
   }
 
   static List<Column> getKeys(Unary node) {

@@ -41,7 +41,8 @@ final class UnaryPipelines {
   Pipeline prepare(Unary node, Scope scope) {
     Pipeline input = executor.prepare(node.input(), scope);
     Pipeline perLane = sinks -> input.run(createOperators(node, scope.task, sinks));
-    if (PartitionedOperators.canPartition(node, executor.analysis.getFields(node.input()))) {
+    if (PartitionedOperators.canPartition(
+        node, executor.analysis.getFields(node.input()), executor.context.getChoices())) {
       return sinks -> runPartitioned(node, input, sinks);
     }
     if (executor.getLaneCount() == 1) {

@@ -28,6 +28,9 @@ public final class ExternalSorter implements AutoCloseable {
   private static final int MAX_RUN_COUNT = 128;
   private static final int MIN_RUN_ROW_COUNT = 64;
 
+  /** A smaller buffer stays in the processor's cache. */
+  private static final long MAX_CACHED_BYTES = 2 << 20;
+
   private final List<DataType> types;
   private final RowOrder order;
   private final long limit;
@@ -93,6 +96,15 @@ public final class ExternalSorter implements AutoCloseable {
     return SpilledRowCursor.createFactory(file, context);
   }
 
+  /** Removes all rows, so that the sorter can be used again. A small buffer keeps its memory. */
+  public void clearRows() {
+    if (runs.isEmpty() && buffer.getRetainedBytes() <= MAX_CACHED_BYTES) {
+      buffer.clear();
+    } else {
+      close();
+    }
+  }
+
   @Override
   public void close() {
     runs.forEach(SpillFile::close);
@@ -107,7 +119,8 @@ public final class ExternalSorter implements AutoCloseable {
   private int[] reorderBuffer() {
     int[] sortedRows = sortAndTruncate(buffer.build());
     long reservedBytes = memory.getBytes();
-    if (memory.tryResize(reservedBytes + buffer.getRetainedBytes())) {
+    if (buffer.getRetainedBytes() > MAX_CACHED_BYTES
+        && memory.tryResize(reservedBytes + buffer.getRetainedBytes())) {
       keepRows(sortedRows);
       Arrays.setAll(sortedRows, position -> position);
       memory.resize(reservedBytes);

@@ -3,6 +3,7 @@ package dev.trivet.execution.sort;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Keys;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.SortKey;
@@ -22,6 +23,21 @@ public record RowOrder(Key... keys) {
       return descending
           ? Keys.compare(type, right, rightRow, left, leftRow)
           : Keys.compare(type, left, leftRow, right, rightRow);
+    }
+
+    /** Sets the first {@code rowCount} of {@code prefixes} to those of {@link #getPrefix}. */
+    public void readPrefixes(Vector vector, int rowCount, long[] prefixes) {
+      if (type.isOrderedLong() && vector.nulls() == null) {
+        long[] values = ((LongVector) vector).values();
+        long inversion = descending ? -1 : 0;
+        for (int row = 0; row < rowCount; row++) {
+          prefixes[row] = values[row] ^ inversion;
+        }
+        return;
+      }
+      for (int row = 0; row < rowCount; row++) {
+        prefixes[row] = getPrefix(vector, row);
+      }
     }
 
     /** Returns a long whose order never contradicts this key's. NULL ties with an extreme value. */

@@ -9,6 +9,7 @@ import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.aggregation.ReductionPolicy;
 import dev.trivet.execution.partition.PartitionSink;
 import dev.trivet.plan.PlanNode.RankFilter;
+import dev.trivet.plan.PlanNode.Window;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ public final class RankFilterOperator implements PartitionSink {
 
   /** Before an exchange, rows that pile up as ties are not worth more than this. */
   private static final long MAX_PARTIAL_BYTES = 64L << 20;
+
+  /** Smaller arrays are reused after a flush, so that they stay in the cache. */
+  private static final long MAX_REUSED_BYTES = 4L << 20;
 
   private final RankFilter node;
   private final List<Field> fields;
@@ -51,7 +55,17 @@ public final class RankFilterOperator implements PartitionSink {
   /** Creates an operator that precedes an exchange, and that rows bypass if it drops few. */
   public static BatchSink createPartial(
       RankFilter node, List<Field> fields, OperatorContext context, BatchSink downstream) {
-    return new RankFilterOperator(node, fields, new ReductionPolicy(), context, downstream);
+    StringCodes codes =
+        new StringCodes(
+            new Window(node.input(), node.partitionKeys(), node.order(), List.of()), fields);
+    Window coded = codes.codedNode;
+    return codes.encodeInput(
+        new RankFilterOperator(
+            new RankFilter(coded.input(), coded.partitionKeys(), coded.order(), node.limit()),
+            codes.codedFields,
+            new ReductionPolicy(),
+            context,
+            codes.decodeOutput(downstream)));
   }
 
   /** Creates an operator that holds its rows for as long as it has memory. */
@@ -93,6 +107,7 @@ public final class RankFilterOperator implements PartitionSink {
   @Override
   public void finish() {
     flush();
+    memory.close();
     downstream.finish();
   }
 
@@ -103,14 +118,22 @@ public final class RankFilterOperator implements PartitionSink {
 
   private void flush() {
     Batch kept = rows.compact();
-    memory.resize(Math.min(memory.getBytes() / 2, rows.getRetainedBytes()));
-    rows = new RankedRows(node, fields, context);
+    long bytes = rows.getRetainedBytes();
+    boolean isReused = bytes <= Math.min(MAX_REUSED_BYTES, memory.getBytes() / 2);
+    if (!isReused) {
+      memory.resize(Math.min(memory.getBytes() / 2, bytes));
+      rows = new RankedRows(node, fields, context);
+    }
     if (policy != null) {
       policy.recordFlush(kept.rowCount());
     }
     if (kept.rowCount() > 0) {
       new BatchSplitter(context.getBatchRowCount(), downstream).accept(kept);
     }
-    memory.close();
+    if (isReused) {
+      rows.clearRows();
+    } else {
+      memory.close();
+    }
   }
 }

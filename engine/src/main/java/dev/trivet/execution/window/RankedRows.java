@@ -2,6 +2,7 @@ package dev.trivet.execution.window;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.HeapFootprint;
@@ -32,7 +33,7 @@ final class RankedRows {
   private final RankLimit limit;
   private final OperatorContext context;
   private final GroupTable table;
-  private BatchBuilder buffer;
+  private final BatchBuilder buffer;
   private int compactRowCount;
 
   /** The partition number of each buffered row. */
@@ -91,9 +92,19 @@ final class RankedRows {
     int[] keptRows = new int[rows.rowCount()];
     compactRowCount =
         limit.maxRank() == 1 ? selectFirstRows(rows, keptRows) : selectRankedRows(rows, keptRows);
-    buffer = new BatchBuilder(types);
-    buffer.appendRows(rows, keptRows, 0, compactRowCount);
+    Batch kept = new BatchGatherer(types.size()).gather(rows, keptRows, compactRowCount);
+    buffer.clear();
+    buffer.append(kept);
     return buffer.build();
+  }
+
+  /** Removes all rows and partitions, and keeps the capacity. */
+  void clearRows() {
+    Arrays.fill(thresholdRows, 0, getGroupCount(), NO_THRESHOLD);
+    Arrays.fill(thresholdPrefixes, 0, getGroupCount(), Long.MAX_VALUE);
+    table.clear();
+    buffer.clear();
+    compactRowCount = 0;
   }
 
   private void ensureCapacity(int rowCount) {
@@ -120,9 +131,7 @@ final class RankedRows {
     if (order.keys().length > 0) {
       RowOrder.Key key = order.keys()[0];
       Vector values = batch.getColumn(key.index());
-      for (int row = 0; row < batch.rowCount(); row++) {
-        prefixes[row] = key.getPrefix(values, row);
-      }
+      key.readPrefixes(values, batch.rowCount(), prefixes);
     }
     int candidateCount = 0;
     for (int row = 0; row < batch.rowCount(); row++) {

@@ -7,6 +7,7 @@ import dev.trivet.execution.aggregation.Accumulator;
 import dev.trivet.execution.aggregation.Accumulators;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.plan.AggregateCall;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.WindowCall;
 import java.util.List;
 
@@ -40,11 +41,7 @@ final class SlidingAggregate implements WindowFunction {
 
   SlidingAggregate(WindowCall call, SortedInput input) {
     this.input = input;
-    accumulator =
-        Accumulators.create(
-            new AggregateCall(
-                call.output(), call.function(), call.arguments(), false, call.filter(), List.of()),
-            input.getColumns());
+    accumulator = createAccumulator(call, input.getColumns());
     startBound = FrameBound.createStart(call.frame(), input);
     endBound = FrameBound.createEnd(call.frame(), input);
     memory = input.createReservation();
@@ -54,6 +51,13 @@ final class SlidingAggregate implements WindowFunction {
     blockLength = input.getBatchRowCount();
     backGroup = 2 * blockLength;
     ensureCapacity(backGroup + 1);
+  }
+
+  static Accumulator createAccumulator(WindowCall call, List<Column> columns) {
+    return Accumulators.create(
+        new AggregateCall(
+            call.output(), call.function(), call.arguments(), false, call.filter(), List.of()),
+        columns);
   }
 
   @Override

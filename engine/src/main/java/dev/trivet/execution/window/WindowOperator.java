@@ -12,6 +12,7 @@ import dev.trivet.execution.sort.ExternalSorter;
 import dev.trivet.execution.sort.RowCursor;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.RankLimit;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import java.util.Arrays;
 import java.util.List;
 
@@ -45,7 +46,20 @@ public final class WindowOperator implements PartitionSink {
       List<Field> inputFields,
       OperatorContext context,
       BatchSink downstream) {
+    StringCodes codes = new StringCodes(node, inputFields);
+    return codes.encodeInput(
+        createCoded(codes.codedNode, codes.codedFields, context, codes.decodeOutput(downstream)));
+  }
+
+  private static PartitionSink createCoded(
+      PlanNode.Window node,
+      List<Field> inputFields,
+      OperatorContext context,
+      BatchSink downstream) {
     PartitionSink window = new WindowOperator(node, inputFields, context, downstream);
+    if (HashWindowOperator.canCompute(node) && context.getChoices().allows(Choice.HASH_WINDOWS)) {
+      return new HashWindowOperator(node, inputFields, context, window, downstream);
+    }
     RankLimit limit = node.rankLimit();
     return limit == null
         ? window
@@ -64,16 +78,17 @@ public final class WindowOperator implements PartitionSink {
 
   @Override
   public void endPartition() {
-    try (sorter;
-        SortedInput input = new SortedInput(node, sorter.materialize(), rowCount, context)) {
+    try (SortedInput input = new SortedInput(node, sorter.materialize(), rowCount, context)) {
       emitRows(input);
     }
+    sorter.clearRows();
     rowCount = 0;
   }
 
   @Override
   public void finish() {
     endPartition();
+    sorter.close();
     downstream.finish();
   }
 

@@ -2,6 +2,7 @@ package dev.trivet.expression.kernel;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.NullMasks;
 import dev.trivet.columnar.Vector;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ public final class BlendEvaluator implements CompiledExpression {
   private final CompiledExpression otherwise;
   private final ResultBuffer buffer = new ResultBuffer();
   private final ResultBuffer flagBuffer = new ResultBuffer();
+  private final NullMasks nullMasks = new NullMasks();
 
   public BlendEvaluator(
       CompiledExpression condition, CompiledExpression result, CompiledExpression otherwise) {
@@ -37,9 +39,9 @@ public final class BlendEvaluator implements CompiledExpression {
     if (nulls == null) {
       return values;
     }
-    long[] flags = flagBuffer.getValues(rowCount);
+    long[] flags = nullMasks.computeMasks(nulls, rowCount);
     for (int row = 0; row < rowCount; row++) {
-      flags[row] = values[row] & ((nulls[row] ? 1 : 0) ^ 1);
+      flags[row] = values[row] & ~flags[row];
     }
     return flags;
   }

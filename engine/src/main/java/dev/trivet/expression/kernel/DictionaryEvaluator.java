@@ -8,6 +8,7 @@ import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.LongVectorBuilder;
+import dev.trivet.columnar.NullMasks;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
@@ -25,6 +26,7 @@ public final class DictionaryEvaluator implements CompiledExpression {
   private final DataType type;
   private final CompiledExpression function;
   private final ResultBuffer buffer = new ResultBuffer();
+  private final NullMasks nullMasks = new NullMasks();
   private final VectorGatherer gatherer = new VectorGatherer();
   private @Nullable Dictionary dictionary;
   private long rowsUntilCaching;
@@ -101,13 +103,12 @@ public final class DictionaryEvaluator implements CompiledExpression {
   private int[] getEntryIndexes(DictionaryVector coded, int rowCount) {
     int[] indexes = buffer.getRows(rowCount);
     long[] codes = coded.codes();
+    boolean[] nulls = coded.nulls();
+    if (nulls != null) {
+      codes = nullMasks.replaceNulls(codes, nulls, coded.dictionary().size(), rowCount);
+    }
     for (int row = 0; row < rowCount; row++) {
       indexes[row] = (int) codes[row];
-    }
-    boolean[] nulls = coded.nulls();
-    int nullIndex = coded.dictionary().size();
-    for (int row = 0; nulls != null && row < rowCount; row++) {
-      indexes[row] += (nullIndex - indexes[row]) & -(nulls[row] ? 1 : 0);
     }
     return indexes;
   }

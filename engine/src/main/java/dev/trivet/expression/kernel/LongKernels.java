@@ -1,5 +1,6 @@
 package dev.trivet.expression.kernel;
 
+import dev.trivet.columnar.FlagSelector;
 import dev.trivet.expression.value.Comparison;
 
 /**
@@ -36,18 +37,20 @@ public final class LongKernels {
   }
 
   /** Narrows a {@code selection} of all rows to those whose flag is 1, and returns their count. */
-  public static int retainFlaggedRows(long[] flags, int[] selection, int rowCount) {
-    long flagCount = 0;
+  public static int retainFlaggedRows(
+      long[] flags, int[] selection, int rowCount, FlagSelector selector) {
+    long commonBits = 1;
     for (int row = 0; row < rowCount; row++) {
-      flagCount += flags[row];
+      commonBits &= flags[row];
     }
-    if (flagCount > 0 && flagCount < rowCount) {
-      for (int row = 0, count = 0; row < rowCount; row++) {
-        selection[count] = row;
-        count += (int) flags[row];
-      }
+    if (commonBits == 1) {
+      return rowCount;
     }
-    return (int) flagCount;
+    byte[] narrowFlags = selector.getFlags(rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      narrowFlags[row] = (byte) flags[row];
+    }
+    return selector.selectRows(rowCount, selection);
   }
 
   /** Takes each row from {@code values} if its flag is 1, and from {@code others} if it is 0. */
