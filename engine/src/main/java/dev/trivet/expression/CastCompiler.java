@@ -21,6 +21,7 @@ import dev.trivet.expression.value.Errors;
 import dev.trivet.expression.value.LongOperator;
 import dev.trivet.expression.value.NumericMath;
 import dev.trivet.expression.value.Strings;
+import dev.trivet.expression.value.TypeRanges;
 import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
@@ -134,8 +135,11 @@ final class CastCompiler {
     if (target.isFloatingPoint()) {
       return Implementation.ofDouble(row -> convertToFloat(source, target, row));
     }
+    if (source.isFloatingPoint() && target.isInteger()) {
+      return Implementation.ofLong(row -> convertToInteger(target, row.getDouble(0)));
+    }
     if (source.isFloatingPoint()) {
-      return Implementation.ofObject(row -> convertToExact(source, target, row.getDouble(0)));
+      return Implementation.ofObject(row -> convertToDecimal(source, row.getDouble(0)));
     }
     return Implementation.ofObject(row -> row.getDecimal(0));
   }
@@ -162,15 +166,20 @@ final class CastCompiler {
     return result;
   }
 
-  /** Rounds as PostgreSQL does: to even for an integer, and to 15 or 6 digits for a decimal. */
-  private static BigDecimal convertToExact(DataType source, DataType target, double value) {
-    if (!Double.isFinite(value)) {
-      throw target.isInteger()
-          ? Errors.createOutOfRange(target)
-          : Errors.createUnsupported("the numeric value \"" + value + "\"");
+  /** Rounds to even, as PostgreSQL does. */
+  private static long convertToInteger(DataType target, double value) {
+    double rounded = Math.rint(value);
+    double minimum = (double) TypeRanges.getMinimum(target);
+    if (!(rounded >= minimum && rounded < -minimum)) {
+      throw Errors.createOutOfRange(target);
     }
-    if (target.isInteger()) {
-      return new BigDecimal(Math.rint(value));
+    return (long) rounded;
+  }
+
+  /** Rounds to 15 or 6 digits, as PostgreSQL does. */
+  private static BigDecimal convertToDecimal(DataType source, double value) {
+    if (!Double.isFinite(value)) {
+      throw Errors.createUnsupported("the numeric value \"" + value + "\"");
     }
     MathContext digits = new MathContext(FloatText.getDigitCount(source), RoundingMode.HALF_EVEN);
     return new BigDecimal(value, digits).stripTrailingZeros();

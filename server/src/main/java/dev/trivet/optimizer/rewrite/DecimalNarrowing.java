@@ -17,6 +17,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.Sort;
+import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.Plans;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Carries wide DECIMAL values through the plan as longs where they fit, and widens them as late as
@@ -94,6 +96,8 @@ final class DecimalNarrowing {
             join.type(), left, right, condition, renameAll(join.outputs()), join.mark());
       }
       case Project project -> narrowProject(project);
+      case Expand expand -> narrowExpand(expand);
+      case Union union -> narrowUnion(union);
       case Aggregate aggregate -> narrowAggregate(aggregate);
       case Window window -> narrowWindow(window);
       default -> PlanNodes.mapChildren(node, this::narrowPlan);
@@ -120,6 +124,62 @@ final class DecimalNarrowing {
       expressions.add(narrow == null ? narrowing.narrowSubexpressions(expression) : narrow);
     }
     return new Project(input, renameAll(project.outputs()), expressions);
+  }
+
+  private PlanNode narrowExpand(Expand expand) {
+    PlanNode input = narrowNode(expand.input());
+    List<List<Expression>> projections =
+        narrowBranches(expand.outputs(), expand.projections(), List.of(input));
+    return new Expand(input, renameAll(expand.outputs()), projections);
+  }
+
+  private PlanNode narrowUnion(Union union) {
+    List<PlanNode> inputs = union.children().stream().map(this::narrowNode).toList();
+    List<List<Expression>> branches =
+        narrowBranches(
+            union.outputs(),
+            union.children().stream()
+                .map(child -> List.<Expression>copyOf(child.outputs()))
+                .toList(),
+            inputs);
+    return new Union(
+        IntStream.range(0, inputs.size())
+            .mapToObj(
+                index ->
+                    NumericSplitting.projectValues(
+                        inputs.get(index), branches.get(index), allocator))
+            .toList(),
+        renameAll(union.outputs()));
+  }
+
+  /**
+   * Narrows each of {@code outputs} whose values have narrow forms of one type in all {@code
+   * branches}, and returns the branches over the narrowed {@code inputs}.
+   */
+  private List<List<Expression>> narrowBranches(
+      List<Column> outputs, List<List<Expression>> branches, List<PlanNode> inputs) {
+    ExpressionNarrowing narrowing = createNarrowing(inputs);
+    Map<Column, Expression> widenings = getWidenings();
+    List<List<Expression>> columns = new ArrayList<>();
+    for (int index = 0; index < outputs.size(); index++) {
+      int outputIndex = index;
+      List<Expression> values =
+          branches.stream()
+              .map(branch -> Expressions.substitute(branch.get(outputIndex), widenings))
+              .toList();
+      List<Expression> narrowValues = narrowing.findNarrowForms(values);
+      if (narrowValues == null) {
+        columns.add(values);
+      } else {
+        columns.add(narrowValues);
+        narrowColumns.computeIfAbsent(
+            outputs.get(index),
+            wide -> allocator.allocate(wide.name(), narrowValues.getFirst().type()));
+      }
+    }
+    return IntStream.range(0, branches.size())
+        .mapToObj(branch -> columns.stream().map(values -> values.get(branch)).toList())
+        .toList();
   }
 
   private PlanNode narrowAggregate(Aggregate aggregate) {

@@ -101,6 +101,26 @@ final class ExpressionNarrowing {
     return narrow != null && isWithinTypeLimits(narrow) ? narrow : null;
   }
 
+  /** Returns narrow forms of {@code alternatives}, or null unless all have one of the same type. */
+  @Nullable List<Expression> findNarrowForms(List<Expression> alternatives) {
+    Map<Expression, Expression> forms = new HashMap<>();
+    for (Expression alternative : alternatives) {
+      if (!(alternative instanceof Constant constant && constant.isNull())) {
+        Expression form = findNarrowForm(alternative);
+        if (form == null) {
+          return null;
+        }
+        forms.put(alternative, form);
+      }
+    }
+    List<DataType> types = forms.values().stream().map(Expression::type).distinct().toList();
+    return types.size() == 1
+        ? alternatives.stream()
+            .map(alternative -> forms.getOrDefault(alternative, Constant.ofNull(types.getFirst())))
+            .toList()
+        : null;
+  }
+
   /** Inference clamps to the type's limits, so only a domain strictly inside them is a proof. */
   boolean isWithinTypeLimits(Expression expression) {
     Domain domain = inferDomain(expression);

@@ -142,12 +142,13 @@ final class NumericSplitting {
                 .toList());
     return new Union(
         IntStream.range(0, inputs.size())
-            .mapToObj(index -> projectValues(inputs.get(index), split.rows().get(index)))
+            .mapToObj(index -> projectValues(inputs.get(index), split.rows().get(index), allocator))
             .toList(),
         split.outputs());
   }
 
-  private PlanNode projectValues(PlanNode input, List<Expression> values) {
+  static PlanNode projectValues(
+      PlanNode input, List<Expression> values, ColumnAllocator allocator) {
     List<Column> outputs =
         values.stream()
             .map(
