@@ -63,10 +63,11 @@ final class SqlFileTest {
               "off",
               0,
               3,
-              "checkpoints, array_tables, lookup_chains, payload_dictionaries"),
+              "checkpoints, array_tables, lookup_chains, payload_dictionaries, radix_partitions"),
           new PlanShape("segmented_by_memory", "repartition", "on", 1, 2048),
           new PlanShape("materialize_all", "auto", "on", 0, 10)
-              .withDisabled("array_tables, compact_tables, lookup_chains, payload_dictionaries"),
+              .withDisabled(
+                  "array_tables, compact_tables, lookup_chains, payload_dictionaries, radix_partitions, hash_windows"),
           new PlanShape("materialize_all", "repartition", "off", 1, 2));
 
   private static InProcessCluster cluster;

@@ -55,7 +55,7 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
           default -> "RESET trivet.disabled_optimizations";
         };
     if (settings.hashCode() % 3 == 0) {
-      forced += ", array_tables, lookup_chains, payload_dictionaries";
+      forced += ", array_tables, lookup_chains, payload_dictionaries, radix_partitions";
     }
     return Stream.concat(
             settings.stream(),
