@@ -46,24 +46,24 @@ SELECT count(*), sum(row_count * (y + q + m + w + d + weekday + h + (year_start 
 --> 848|1600494
 SELECT tag, sum(coalesce(total, -1) * id), sum(value_count) FROM (SELECT id, tag, sum(amount) FILTER (WHERE amount > 9) OVER w AS total,
   count(tag) OVER w AS value_count FROM grouped WINDOW w AS (PARTITION BY k, tag)) t GROUP BY tag;
+--> NULL|371350|0
 --> tag 0|1210659|357
 --> tag 1|1201466|352
---> NULL|371350|0
 --> tag 2|1209015|356
 
 -- Sums that fit a long stay longs through grouping sets and unions, unless a branch may not fit.
 SELECT tag, sum(amount * 1.25 * k), count(DISTINCT name) FROM grouped WHERE tag IS NOT NULL GROUP BY ROLLUP (tag);
 --> NULL|458972.50|300
---> tag 2|150433.75|100
---> tag 1|158902.50|100
 --> tag 0|149636.25|100
+--> tag 1|158902.50|100
+--> tag 2|150433.75|100
 SELECT tag, sum(total), max(total) FROM (SELECT tag, sum(amount * 1.25) AS total FROM grouped GROUP BY tag, k
   UNION ALL SELECT tag, sum(k * 0.01) FROM grouped GROUP BY tag UNION ALL SELECT 'none', NULL) t GROUP BY ROLLUP (tag);
---> tag 0|1786.80|255.55
---> NULL|751.25|126.25
---> tag 2|1770.07|255.07
 --> NULL|6067.70|255.55
+--> NULL|751.25|126.25
 --> none|NULL|NULL
+--> tag 0|1786.80|255.55
 --> tag 1|1759.58|253.33
+--> tag 2|1770.07|255.07
 SELECT sum(total) FROM (SELECT sum(amount * 1.25) AS total FROM grouped UNION ALL SELECT 12345678901234567890123.45) t;
 --> 12345678901234567895300.95
