@@ -5,6 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
@@ -16,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking waits that report interruption and failure as a {@link TrivetException}. */
@@ -78,9 +78,15 @@ public final class Futures {
 
   /** Returns the results of those {@code futures} that have succeeded so far. */
   public static <K, T> Map<K, T> getResults(Map<K, CompletableFuture<T>> futures) {
-    return futures.entrySet().stream()
-        .filter(entry -> entry.getValue().state() == Future.State.SUCCESS)
-        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().resultNow()));
+    // Collectors.toMap rejects the null result of a CompletableFuture<Void>.
+    Map<K, T> results = new HashMap<>();
+    futures.forEach(
+        (key, future) -> {
+          if (future.state() == Future.State.SUCCESS) {
+            results.put(key, future.resultNow());
+          }
+        });
+    return results;
   }
 
   /** Like {@link CompletableFuture#thenApply}, but canceling the result cancels {@code source}. */
