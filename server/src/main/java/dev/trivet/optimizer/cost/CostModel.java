@@ -42,6 +42,7 @@ public final class CostModel {
   private final CacheRatios bufferCache;
   private final Map<String, Worker> workers = new HashMap<>();
   private final Map<Integer, Tasks> firstTasks = new HashMap<>();
+  private final Map<Integer, RoutePrediction> routes = new HashMap<>();
   private final double totalCpuCores;
   private final double cpuTimeFactor;
   private final int laneCount;
@@ -100,8 +101,12 @@ public final class CostModel {
 
   /** Returns the part of {@code bytes} that fits on a worker beside {@code usedBytes}. */
   public double getResidentFraction(double usedBytes, double bytes) {
-    boolean isNegligible = bytes <= NEGLIGIBLE_MEMORY_FRACTION * memoryLimitBytes;
-    return isNegligible ? 1 : Math.clamp((memoryLimitBytes - usedBytes) / bytes, 0, 1);
+    return isNegligibleMemory(bytes) ? 1 : Math.clamp((memoryLimitBytes - usedBytes) / bytes, 0, 1);
+  }
+
+  /** Returns whether {@code bytes} fit on a worker beside any plan. */
+  public boolean isNegligibleMemory(double bytes) {
+    return bytes <= NEGLIGIBLE_MEMORY_FRACTION * memoryLimitBytes;
   }
 
   /**
@@ -321,11 +326,14 @@ public final class CostModel {
   }
 
   private RoutePrediction predictRoute(int targetCount) {
-    return RoutePrediction.predictRepartition(
-        smallestWorker,
-        workers.size(),
+    return routes.computeIfAbsent(
         targetCount,
-        ExecutionOptions.DEFAULT_MIN_DIRECT_BLOCK_BYTES);
+        _ ->
+            RoutePrediction.predictRepartition(
+                smallestWorker,
+                workers.size(),
+                targetCount,
+                ExecutionOptions.DEFAULT_MIN_DIRECT_BLOCK_BYTES));
   }
 
   private Tasks getFirstTasks(int taskCount) {

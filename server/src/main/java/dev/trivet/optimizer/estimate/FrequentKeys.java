@@ -30,11 +30,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,14 @@ public final class FrequentKeys {
 
   private record Request(List<Expression> keys, boolean nullSafe) {}
 
+  /** The inputs in {@code mask} supply a key with {@code frequentKeys}. */
+  private record Source(long mask, Supplier<List<FrequentKey>> frequentKeys) {}
+
+  private record GraphRequest(JoinEstimator joins, Request request) {}
+
   private final Estimator estimator;
+  private final Map<GraphRequest, List<Source>> sources = new HashMap<>();
+  private final Map<Source, List<FrequentKey>> sourceResults = new HashMap<>();
   private final Map<Request, List<FrequentKey>> results = new HashMap<>();
 
   FrequentKeys(Estimator estimator) {
@@ -63,31 +70,38 @@ public final class FrequentKeys {
    */
   public List<FrequentKey> find(
       JoinEstimator joins, long mask, List<Expression> keys, boolean nullSafe) {
+    GraphRequest request = new GraphRequest(joins, new Request(keys, nullSafe));
+    for (Source source :
+        sources.computeIfAbsent(request, _ -> listSources(joins, request.request))) {
+      if ((source.mask & mask) != 0) {
+        return sourceResults.computeIfAbsent(source, _ -> source.frequentKeys.get());
+      }
+    }
+    return List.of();
+  }
+
+  /** Returns the inputs that have all keys of {@code request}, largest first. */
+  private List<Source> listSources(JoinEstimator joins, Request request) {
+    JoinGraph graph = joins.getGraph();
+    List<Expression> keys = request.keys;
     // A load's sketch sees all rows, so it also knows keys that are too rare for the sample.
     List<ColumnEstimate.FrequentValue> sketched =
         keys.size() == 1 && keys.getFirst() instanceof Column key && key.type().isLong()
             ? joins.describe(key).frequentValues()
             : List.of();
     if (!sketched.isEmpty()) {
-      return results.computeIfAbsent(
-          new Request(keys, nullSafe), _ -> hashValues(keys.getFirst(), sketched));
+      return List.of(new Source(graph.getFullMask(), () -> hashValues(keys.getFirst(), sketched)));
     }
-    JoinGraph graph = joins.getGraph();
-    long largestInput = 0;
-    List<Expression> inputKeys = List.of();
-    for (long rest = mask; rest != 0; rest &= rest - 1) {
-      long input = Long.lowestOneBit(rest);
-      List<Expression> mapped = mapToInput(graph, keys, input);
-      if (mapped != null
-          && (largestInput == 0
-              || joins.estimateRowCount(input) > joins.estimateRowCount(largestInput))) {
-        largestInput = input;
-        inputKeys = mapped;
+    List<Source> found = new ArrayList<>();
+    for (int index = 0; index < graph.inputs().size(); index++) {
+      PlanNode input = graph.inputs().get(index).node();
+      List<Expression> inputKeys = mapToInput(graph, keys, 1L << index);
+      if (inputKeys != null) {
+        found.add(new Source(1L << index, () -> findInSource(input, inputKeys, request.nullSafe)));
       }
     }
-    return largestInput == 0
-        ? List.of()
-        : findInSource(graph.getNodes(largestInput).getFirst(), inputKeys, nullSafe);
+    found.sort(Comparator.comparingDouble(source -> -joins.estimateRowCount(source.mask)));
+    return found;
   }
 
   /**
@@ -180,18 +194,13 @@ public final class FrequentKeys {
 
   private static List<FrequentKey> countKeys(Request request, Batch values) {
     long[] hashes = hashKeys(request.keys, values);
-    Map<Long, Integer> rowCounts = new HashMap<>();
-    IntStream.range(0, values.rowCount())
+    int[] counts = SampleCounts.countOccurrences(hashes, values.rowCount());
+    return findFrequentRows(counts)
         .filter(
             row ->
                 request.nullSafe
                     || Arrays.stream(values.columns()).noneMatch(column -> column.isNull(row)))
-        .forEach(row -> rowCounts.merge(hashes[row], 1, Integer::sum));
-    return rowCounts.entrySet().stream()
-        .filter(entry -> entry.getValue() >= MIN_SAMPLE_ROW_COUNT)
-        .map(
-            entry -> new FrequentKey(entry.getKey(), (double) entry.getValue() / values.rowCount()))
-        .sorted(Comparator.comparingDouble(FrequentKey::fraction).reversed())
+        .map(row -> new FrequentKey(hashes[row], (double) counts[row] / values.rowCount()))
         .toList();
   }
 
@@ -200,23 +209,26 @@ public final class FrequentKeys {
    */
   static List<ColumnEstimate.FrequentValue> findFrequentStrings(
       DataType type, Vector sample, int rowCount) {
-    return IntStream.range(0, rowCount)
+    long[] hashes = new KeyHasher(List.of(type), new int[] {0}).hash(new Batch(rowCount, sample));
+    int[] counts = SampleCounts.countOccurrences(hashes, rowCount);
+    return findFrequentRows(counts)
         .filter(row -> !sample.isNull(row))
-        .boxed()
-        .collect(
-            Collectors.groupingBy(
-                row -> Constants.fromVector(type, sample, row),
-                LinkedHashMap::new,
-                Collectors.counting()))
-        .entrySet()
-        .stream()
-        .filter(entry -> entry.getValue() >= MIN_SAMPLE_ROW_COUNT)
         .map(
-            entry ->
+            row ->
                 new ColumnEstimate.FrequentValue(
-                    entry.getKey(), (double) entry.getValue() / rowCount))
-        .sorted(Comparator.comparingDouble(ColumnEstimate.FrequentValue::fraction).reversed())
+                    Constants.fromVector(type, sample, row), (double) counts[row] / rowCount))
         .toList();
+  }
+
+  /** Returns the first sample row of each frequent value, most frequent first. */
+  private static Stream<Integer> findFrequentRows(int[] counts) {
+    List<Integer> rows = new ArrayList<>();
+    for (int row = 0; row < counts.length; row++) {
+      if (counts[row] >= MIN_SAMPLE_ROW_COUNT) {
+        rows.add(row);
+      }
+    }
+    return rows.stream().sorted(Comparator.comparingInt(row -> -counts[row]));
   }
 
   private static long[] hashKeys(List<Expression> keys, Batch values) {

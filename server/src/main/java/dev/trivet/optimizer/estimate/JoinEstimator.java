@@ -41,6 +41,7 @@ public final class JoinEstimator {
   private final UniqueKeyJoins uniqueKeys;
   private final Map<Long, Double> rowCounts = new HashMap<>();
   private final Map<Column, Long> computedColumnMasks = new HashMap<>();
+  private final Map<List<Expression>, Double> combinationCounts = new HashMap<>();
   private final JoinCycles cycles;
   private final KeyRanges keyRanges;
   private final Estimate allColumns;
@@ -217,13 +218,19 @@ public final class JoinEstimator {
    * mask}.
    */
   public double countCombinations(List<Expression> keys, long mask) {
+    return Math.min(
+        combinationCounts.computeIfAbsent(keys, this::countPossibleCombinations),
+        estimateRowCount(mask));
+  }
+
+  private double countPossibleCombinations(List<Expression> keys) {
     List<Column> columns =
         keys.stream().filter(Column.class::isInstance).map(Column.class::cast).toList();
     double count = allColumns.countKeyCombinations(columns);
     for (Expression key : keys) {
       count *= key instanceof Column ? 1 : describe(key).distinctCount();
     }
-    return Math.min(count, estimateRowCount(mask));
+    return count;
   }
 
   /** Returns the estimate of the join of all inputs, with all of their columns. */

@@ -3,9 +3,7 @@ package dev.trivet.optimizer.estimate;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.plan.Column;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Measures in a row sample how far some columns determine each other. */
 final class SampleCorrelation {
@@ -32,10 +30,9 @@ final class SampleCorrelation {
   private static double countEqualPairs(Batch sample, List<Column> columns, List<Column> keys) {
     long[] hashes =
         new KeyHasher(Column.getTypes(keys), Column.findIndexes(keys, columns)).hash(sample);
-    Map<Long, Integer> rowCounts = new HashMap<>();
     double pairCount = 0;
-    for (int row = 0; row < sample.rowCount(); row++) {
-      pairCount += rowCounts.merge(hashes[row], 1, Integer::sum) - 1;
+    for (int count : SampleCounts.countOccurrences(hashes, sample.rowCount())) {
+      pairCount += count * (count - 1.0) / 2;
     }
     return pairCount;
   }

@@ -82,13 +82,16 @@ final class JoinExchanges {
 
   /** Returns the hashes of the probe keys that would overload one of {@code tasks}. */
   List<Long> findHotHashes(List<JoinProblem.Key> keys, Tasks tasks) {
-    return (keys.size() == 1
+    List<Long> hashes = new ArrayList<>();
+    for (FrequentKey frequent :
+        keys.equals(problem.keys())
             ? getFrequentKeys(JoinProblem.Side.PROBE)
-            : findFrequentKeys(JoinProblem.Side.PROBE, keys))
-        .stream()
-            .takeWhile(frequent -> frequent.fraction() * tasks.taskCount() >= HOT_KEY_TASK_SHARE)
-            .map(FrequentKey::hash)
-            .toList();
+            : findFrequentKeys(JoinProblem.Side.PROBE, keys)) {
+      if (frequent.fraction() * tasks.taskCount() >= HOT_KEY_TASK_SHARE) {
+        hashes.add(frequent.hash());
+      }
+    }
+    return hashes;
   }
 
   /**
@@ -151,11 +154,16 @@ final class JoinExchanges {
     return finder.find(
         problem.estimator(),
         side == JoinProblem.Side.PROBE ? problem.probeMask() : problem.buildMask(),
-        keys.stream().map(key -> key.getOperand(side).definition()).toList(),
+        JoinProblem.getDefinitions(keys, side),
         isNullSafe());
   }
 
   private boolean isNullSafe() {
-    return problem.keys().stream().anyMatch(JoinProblem.Key::nullSafe);
+    for (JoinProblem.Key key : problem.keys()) {
+      if (key.nullSafe()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

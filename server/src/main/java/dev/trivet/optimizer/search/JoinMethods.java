@@ -14,6 +14,9 @@ final class JoinMethods {
   /** A boundary's round trips cost a few percent of this much work. */
   private static final double MIN_PROTECTED_SECONDS = 1;
 
+  /** The size of all replicas of a negligible build side, relative to the probe side. */
+  private static final double NEGLIGIBLE_REPLICATION_FRACTION = 0.02;
+
   private final SearchContext context;
   private final CostModel model;
   private final JoinExchanges exchanges;
@@ -80,32 +83,52 @@ final class JoinMethods {
     if (!lookups.isEmpty() && context.settings().forces(Optimization.REMOTE_LOOKUPS)) {
       return;
     }
-    if (!hasKeys || context.settings().allows(Optimization.REPLICATION)) {
+    boolean isReplicated = canReplicate();
+    if (isReplicated) {
       offerReplicated();
     }
+    boolean mayMoveProbe = hasKeys && !(isReplicated && isReplicationNegligible());
     if (context.settings().allows(Optimization.PARTITION_REUSE)) {
       offerInProbePartitioning();
-      if (hasKeys) {
+      if (mayMoveProbe) {
         offerInBuildPartitioning();
       }
     }
-    if (hasKeys) {
+    if (mayMoveProbe) {
       offerRepartitioningBoth(keySubsets);
     }
   }
 
+  private boolean canReplicate() {
+    return problem.keys().isEmpty()
+        || (!problem.type().tracksRightMatches()
+            && context.settings().allows(Optimization.REPLICATION)
+            && builds.getFastest().size().getTableBytes() < model.getMemoryLimitBytes());
+  }
+
+  /**
+   * Returns whether moving the probe rows can gain nothing over replication. A later operator can
+   * move them instead, unless this join multiplies them or would run on few tasks.
+   */
+  private boolean isReplicationNegligible() {
+    Candidate probe = probes.getFastest();
+    RowSize build = builds.getFastest().size();
+    double tableBytes = build.withRowCount(estimatePessimisticRowCount(build)).getTableBytes();
+    int taskCount = model.getHashTasks().taskCount();
+    return model.isNegligibleMemory(tableBytes)
+        && tableBytes * taskCount <= NEGLIGIBLE_REPLICATION_FRACTION * probe.size().getTableBytes()
+        && problem.outputSize().rowCount()
+            <= JoinEstimator.MAX_TRUSTED_FAN_OUT * probe.size().rowCount()
+        && probe.getTasks().taskCount() == taskCount;
+  }
+
+  private double estimatePessimisticRowCount(RowSize build) {
+    return problem.estimator().estimatePessimisticRowCount(problem.buildMask(), build.rowCount());
+  }
+
   private void offerReplicated() {
-    boolean fits = builds.getFastest().size().getTableBytes() < model.getMemoryLimitBytes();
-    if (problem.type().tracksRightMatches() || (!fits && !problem.keys().isEmpty())) {
-      return;
-    }
     for (Candidate source : builds.getExchangeSources()) {
-      Candidate build =
-          exchanges.broadcast(
-              source,
-              problem
-                  .estimator()
-                  .estimatePessimisticRowCount(problem.buildMask(), source.size().rowCount()));
+      Candidate build = exchanges.broadcast(source, estimatePessimisticRowCount(source.size()));
       for (Candidate probe : probes.getCandidates()) {
         offer(probe, build, JoinCosts.Locality.REPLICATED);
       }

@@ -13,6 +13,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,9 +95,9 @@ final class JoinPair {
 
   /**
    * Adds the candidates that build on the right set, or on the left one if {@code swapped}, to the
-   * result.
+   * result. Later operators can use a partitioning by one of {@code laterKeyIds}.
    */
-  void offerCandidates(boolean swapped, List<List<Column>> outputKeyLists) {
+  void offerCandidates(boolean swapped, List<BitSet> laterKeyIds) {
     Frontier leftFrontier = addComputedKeys(left, computedLeftKeys);
     Frontier rightFrontier = addComputedKeys(right, computedRightKeys);
     JoinProblem problem = createProblem(swapped);
@@ -106,7 +107,7 @@ final class JoinPair {
             swapped ? rightFrontier : leftFrontier,
             swapped ? leftFrontier : rightFrontier,
             this::addResult)
-        .offerAll(new SharedKeys(context).findKeySubsets(problem, outputKeyLists));
+        .offerAll(new SharedKeys(context).findKeySubsets(problem, laterKeyIds));
   }
 
   private void addResult(Candidate joined) {

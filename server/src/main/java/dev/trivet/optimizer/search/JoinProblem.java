@@ -99,8 +99,15 @@ record JoinProblem(
 
   /** Returns the distinct combinations of the keys on the build side. */
   double countBuildKeys() {
-    return estimator.countCombinations(
-        keys.stream().map(key -> key.build().definition()).toList(), buildMask);
+    return estimator.countCombinations(getDefinitions(keys, Side.BUILD), buildMask);
+  }
+
+  static List<Expression> getDefinitions(List<Key> keys, Side side) {
+    List<Expression> definitions = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      definitions.add(key.getOperand(side).definition());
+    }
+    return definitions;
   }
 
   /**

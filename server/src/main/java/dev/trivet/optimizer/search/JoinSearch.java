@@ -10,10 +10,12 @@ import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Chooses the order, build sides, distribution and boundaries of one join graph together, by
@@ -25,6 +27,9 @@ final class JoinSearch {
 
   /** Keeps planning near 100 ms. A graph with more pairs of joinable sets is ordered greedily. */
   private static final int MAX_PAIR_COUNT = 12_000;
+
+  /** A set with this many times the rows of the greedy order's largest set is not searched. */
+  private static final double MAX_ROW_COUNT_RATIO = 4;
 
   /** An unrestricted search does not build on a side that is this much larger than the other. */
   private static final double MAX_BUILD_TO_PROBE_RATIO = 4;
@@ -62,29 +67,51 @@ final class JoinSearch {
         IntStream.range(0, inputFrontiers.size())
             .mapToObj(index -> addBoundaries(createInputSet(index, inputFrontiers.get(index))))
             .toList();
-    List<long[]> pairs = inputs.size() <= MAX_EXHAUSTIVE_INPUT_COUNT ? enumeratePairs() : List.of();
+    List<long[]> greedyPairs =
+        new GreedyJoinOrder(estimator, connectivity, allowsBushyShapes()).choosePairs();
+    List<long[]> pairs =
+        inputs.size() <= MAX_EXHAUSTIVE_INPUT_COUNT
+            ? enumeratePairs(computeMaxRowCount(greedyPairs))
+            : List.of();
     if (pairs.isEmpty() || pairs.size() > MAX_PAIR_COUNT) {
-      pairs = new GreedyJoinOrder(estimator, connectivity, allowsBushyShapes()).choosePairs();
+      pairs = greedyPairs;
     }
     Map<Long, JoinSet> sets = new HashMap<>();
     inputs.forEach(input -> sets.put(input.mask(), input));
     for (int start = 0; start < pairs.size(); ) {
       JoinSet result = createSet(pairs.get(start)[0] | pairs.get(start)[1]);
+      List<BitSet> laterKeyIds = findLaterKeyIds(result.mask());
       for (;
           start < pairs.size() && (pairs.get(start)[0] | pairs.get(start)[1]) == result.mask();
           start++) {
         joinPair(
             requireNonNull(sets.get(pairs.get(start)[0])),
             requireNonNull(sets.get(pairs.get(start)[1])),
-            result);
+            result,
+            laterKeyIds);
       }
       sets.put(result.mask(), addBoundaries(result));
     }
     return requireNonNull(sets.get(graph.getFullMask()));
   }
 
-  /** Returns every joinable pair of masks, grouped by their union, and subsets before supersets. */
-  private List<long[]> enumeratePairs() {
+  /** A committed output costs nothing to compute, so it may be useful at any size. */
+  private double computeMaxRowCount(List<long[]> greedyPairs) {
+    if (!context.finished().equals(FinishedFragments.NONE)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return MAX_ROW_COUNT_RATIO
+        * greedyPairs.stream()
+            .flatMapToLong(pair -> LongStream.of(pair[0], pair[1], pair[0] | pair[1]))
+            .mapToDouble(estimator::estimateRowCount)
+            .reduce(1, Math::max);
+  }
+
+  /**
+   * Returns every joinable pair of masks whose join has at most {@code maxRowCount} rows, grouped
+   * by their union, and subsets before supersets.
+   */
+  private List<long[]> enumeratePairs(double maxRowCount) {
     List<long[]> pairs = new ArrayList<>();
     boolean[] reachable = new boolean[1 << graph.inputs().size()];
     for (int mask = 1; mask < reachable.length && pairs.size() <= MAX_PAIR_COUNT; mask++) {
@@ -96,6 +123,9 @@ final class JoinSearch {
             && (left > right || graph.findDependentJoin(right) != null)
             && (allowsBushyShapes() || Integer.bitCount(left) == 1 || Integer.bitCount(right) == 1)
             && connectivity.canJoin(left, right)) {
+          if (!reachable[mask] && estimator.estimateRowCount(mask) > maxRowCount) {
+            break;
+          }
           pairs.add(new long[] {left, right});
           reachable[mask] = true;
         }
@@ -109,16 +139,25 @@ final class JoinSearch {
         && context.settings().allows(Optimization.BUSHY_JOINS);
   }
 
-  private void joinPair(JoinSet left, JoinSet right, JoinSet result) {
+  private List<BitSet> findLaterKeyIds(long mask) {
+    return PlanNodes.concat(
+            new SharedKeys(context).findLaterJoinKeys(estimator, mask), outputKeyLists)
+        .stream()
+        .map(Distribution::getIds)
+        .distinct()
+        .toList();
+  }
+
+  private void joinPair(JoinSet left, JoinSet right, JoinSet result, List<BitSet> laterKeyIds) {
     JoinPair pair = new JoinPair(context, estimator, columns, left, right, result);
     boolean canBuildLeft = pair.canSwap() && permitsSides(right, left);
     if (canBuildLeft) {
-      pair.offerCandidates(true, outputKeyLists);
+      pair.offerCandidates(true, laterKeyIds);
     }
     if (!canBuildLeft
         || permitsSides(left, right)
         || (graph.findDependentJoin(right.mask()) != null && allowsBushyShapes())) {
-      pair.offerCandidates(false, outputKeyLists);
+      pair.offerCandidates(false, laterKeyIds);
     }
   }
 

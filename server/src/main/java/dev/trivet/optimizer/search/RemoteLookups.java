@@ -138,9 +138,7 @@ final class RemoteLookups {
   }
 
   private static boolean hasUniqueBuildKeys(JoinProblem problem, RowSize build) {
-    var keys = problem.keys().stream().map(key -> key.build().definition()).toList();
-    return problem.estimator().countCombinations(keys, problem.buildMask())
-        >= MIN_DISTINCT_FRACTION * build.rowCount();
+    return problem.countBuildKeys() >= MIN_DISTINCT_FRACTION * build.rowCount();
   }
 
   /** Requests have no credits, so they must not converge on a few owners. */

@@ -4,17 +4,16 @@ import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
-import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,36 +90,36 @@ final class SharedKeys {
   }
 
   /**
-   * Returns the proper subsets of the keys of {@code problem} that a later join of its graph needs,
-   * or that are in one of {@code outputKeyLists}.
+   * Returns the proper subsets of the keys of {@code problem} that are in one of {@code keyIdSets}.
    */
-  List<List<JoinProblem.Key>> findKeySubsets(
-      JoinProblem problem, List<List<Column>> outputKeyLists) {
+  List<List<JoinProblem.Key>> findKeySubsets(JoinProblem problem, List<BitSet> keyIdSets) {
     if (problem.keys().size() < 2) {
       return List.of();
     }
-    long mask = problem.probeMask() | problem.buildMask();
-    return PlanNodes.concat(findLaterJoinKeys(problem.estimator(), mask), outputKeyLists).stream()
-        .map(Distribution::getIds)
-        .map(
-            ids ->
-                problem.keys().stream()
-                    .filter(
-                        key ->
-                            key.probe().equalIds().intersects(ids)
-                                || key.build().equalIds().intersects(ids))
-                    .toList())
-        .filter(keys -> keys.size() < problem.keys().size() && canPartitionJoin(problem, keys))
-        .distinct()
-        .toList();
+    List<List<JoinProblem.Key>> subsets = new ArrayList<>();
+    for (BitSet ids : keyIdSets) {
+      List<JoinProblem.Key> keys = new ArrayList<>(problem.keys());
+      keys.removeIf(
+          key ->
+              !key.probe().equalIds().intersects(ids) && !key.build().equalIds().intersects(ids));
+      if (!keys.isEmpty()
+          && keys.size() < problem.keys().size()
+          && !subsets.contains(keys)
+          && canPartitionJoin(problem, keys)) {
+        subsets.add(keys);
+      }
+    }
+    return subsets;
   }
 
   private boolean canPartitionJoin(JoinProblem problem, List<JoinProblem.Key> keys) {
-    List<Expression> values = keys.stream().map(key -> key.probe().definition()).toList();
-    return keys.stream()
-            .flatMap(key -> Stream.of(key.probe(), key.build()))
-            .allMatch(operand -> operand.estimate().origin() != null)
-        && hasEnoughValues(problem.estimator().countCombinations(values, problem.probeMask()));
+    List<Expression> values = JoinProblem.getDefinitions(keys, JoinProblem.Side.PROBE);
+    return hasEnoughValues(problem.estimator().countCombinations(values, problem.probeMask()))
+        && keys.stream()
+            .allMatch(
+                key ->
+                    key.probe().estimate().origin() != null
+                        && key.build().estimate().origin() != null);
   }
 
   private static List<Predicates.Equality> findEqualities(JoinGraph graph, long mask, long other) {
