@@ -171,14 +171,15 @@ final class SyntheticCatalog {
     long valueCount = spec.last() - spec.first() + 1;
     Domain domain = Domain.ofRange(nullable, spec.first(), spec.last());
     if (!column.type().isLong()) {
-      long listedCount = Math.min(valueCount, Domain.MAX_VALUE_COUNT + 1);
       domain =
-          Domain.ofValues(
-              nullable,
-              LongStream.range(0, listedCount)
-                  .mapToObj(value -> Bytes.of(spec.formatValue(value)))
-                  .sorted()
-                  .toList());
+          valueCount > Domain.MAX_VALUE_COUNT
+              ? Domain.ANY.withNullable(nullable)
+              : Domain.ofValues(
+                  nullable,
+                  LongStream.range(0, valueCount)
+                      .mapToObj(value -> Bytes.of(spec.formatValue(value)))
+                      .sorted()
+                      .toList());
     }
     return new ColumnStatistics(
         domain,
