@@ -85,6 +85,19 @@ became loops. Decoding requests had 1.3% of all 12 queries, a quarter of it in `
 calls for each record. Records now use core reflection, and a plan's repeated columns are references. A reader of an
 exchange is no longer woken for each small last block. None of these was timed by itself.
 
+## What remains
+
+The 12 queries on `siltmark-240` at `7835bdfe`, keyed, cache on, on a loaded machine. Geometric means of one run each:
+
+| Pass | Seconds | CPU-seconds |
+|---|---|---|
+| Second, with verified answers | 2.32 | not comparable |
+| Fourth | 1.59 | 33.7 |
+| Fifth | 1.46 | 32.4 |
+
+In a fifth pass on 30 workers, the event loops had 21% of the samples, the compilers 20%, and the collector 6% with its
+entry barriers. Attaching the profiler may have caused some of that compilation: the next pass had 9%.
+
 ## Untried
 
 - Blocks of 19 KB in place of 7.7 KB gave the old code about a fifth less event loop time, in runs of different
