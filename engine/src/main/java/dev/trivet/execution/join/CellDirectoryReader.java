@@ -1,5 +1,6 @@
 package dev.trivet.execution.join;
 
+import dev.trivet.columnar.FlagSelector;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up batches of codes in a {@link CellTable} that has a directory, for one thread. */
@@ -11,6 +12,8 @@ final class CellDirectoryReader {
   /** Null for a directory of one page. */
   private final @Nullable WordGatherer entryGatherer;
 
+  private final FlagSelector selector = new FlagSelector();
+  private int[] pendingRows = new int[0];
   private int[] slots = new int[0];
   private int[] addresses = new int[0];
 
@@ -28,6 +31,7 @@ final class CellDirectoryReader {
     if (slots.length < count) {
       slots = new int[firstWords.length];
       addresses = new int[firstWords.length];
+      pendingRows = new int[firstWords.length];
     }
     directory.function().findSlots(codes, count, slots);
     findAddresses(count, firstWords);
@@ -74,33 +78,48 @@ final class CellDirectoryReader {
     }
   }
 
-  /** Replaces the word and the address of each cell whose tag is not that of the code. */
+  /**
+   * Replaces the word and the address of each cell whose tag is not that of the code. A branch on
+   * that would be mispredicted, so those rows are listed and advance together.
+   */
   private void resolveCollisions(long[] codes, int count, int shift, long[] firstWords) {
-    long tagMask = format.getTagMask();
-    int signShift = Long.SIZE - 1 - format.matchBit;
-    for (int i = 0; i < count; i++) {
-      long word = firstWords[i];
-      long occupiedMask = (word << signShift) >> (Long.SIZE - 1);
-      if ((((word >>> shift) ^ codes[i]) & tagMask & occupiedMask) != 0) {
-        firstWords[i] = probeLaterSlots(i, codes[i]) << shift;
-      }
+    flagCollisions(codes, firstWords, count, shift, selector.getFlags(count));
+    int pendingCount = selector.selectRows(count, pendingRows);
+    for (int distance = 1; pendingCount > 0; distance++) {
+      pendingCount = probeNextSlots(codes, pendingCount, distance, shift, firstWords);
     }
   }
 
-  /** Sets the address of the code at {@code index} of the batch, and returns its cell's word 0. */
-  private long probeLaterSlots(int index, long code) {
-    int slot = slots[index];
-    long entry = directory.entries().getFirstWord(slot >>> RankDirectory.ENTRY_SHIFT);
-    int occupiedCount = Integer.numberOfTrailingZeros(Integer.rotateRight(~(int) entry, slot));
-    for (int distance = 1; distance < occupiedCount; distance++) {
-      int address = CellDirectory.findCellNumber(entry, slot + distance) * format.cellBytes;
-      long word = cells.readWord(address, 0);
-      if (((word ^ code) & format.getTagMask()) == 0) {
-        addresses[index] = address;
-        return word;
-      }
+  private void flagCollisions(long[] codes, long[] firstWords, int count, int shift, byte[] flags) {
+    long tagMask = format.getTagMask();
+    int tagBits = format.tagBits;
+    for (int i = 0; i < count; i++) {
+      flags[i] = (byte) flagCollision(firstWords[i] >>> shift, codes[i], tagMask, tagBits);
     }
-    addresses[index] = 0;
-    return 0;
+  }
+
+  /** Returns the number of rows that are still pending. */
+  private int probeNextSlots(long[] codes, int count, int distance, int shift, long[] firstWords) {
+    WordPages entries = directory.entries();
+    long tagMask = format.getTagMask();
+    // The search of a full entry ends at the empty cell.
+    int cellBytes = distance > CellDirectory.SLOT_MASK ? 0 : format.cellBytes;
+    int remainingCount = 0;
+    for (int i = 0; i < count; i++) {
+      int row = pendingRows[i];
+      long entry = entries.getFirstWord(slots[row] >>> RankDirectory.ENTRY_SHIFT);
+      int address = CellDirectory.findCellNumber(entry, slots[row] + distance) * cellBytes;
+      long cell = cells.readWord(address, 0);
+      addresses[row] = address;
+      firstWords[row] = cell << shift;
+      pendingRows[remainingCount] = row;
+      remainingCount += (int) flagCollision(cell, codes[row], tagMask, format.tagBits);
+    }
+    return remainingCount;
+  }
+
+  /** Returns 1 if {@code cell} has a row with another code, and otherwise 0. */
+  private static long flagCollision(long cell, long code, long tagMask, int tagBits) {
+    return ((((cell ^ code) & tagMask) + tagMask) & cell) >>> tagBits;
   }
 }

@@ -44,7 +44,7 @@ final class CellPages {
   }
 
   int findPage(int address) {
-    return (address - 1) / pageBytes;
+    return pages.length == 1 ? 0 : (address - 1) / pageBytes;
   }
 
   /** Outputs the address of cell {@code values[i] - minimum}, or 0 if there is no such cell. */

@@ -16,9 +16,6 @@ final class CellTableBuilder {
 
   private static final int MAX_FORCED_SPARSE_BYTES = 4 << 20;
 
-  /** A scaled directory has from this many rows in an entry to twice as many, on average. */
-  private static final int MIN_ROWS_PER_ENTRY = 3;
-
   private final JoinSpec spec;
   private final BuildInput input;
   private final LaneTeam team;
@@ -100,7 +97,7 @@ final class CellTableBuilder {
   private @Nullable CellTable tryBuildWithDirectory() {
     SlotFunction function =
         new SlotChooser(spec, input.rowCount(), input.minimumCode(), input.codeRange())
-            .chooseOrderedFunction(input.chunks(), MIN_ROWS_PER_ENTRY);
+            .chooseOrderedFunction(input.chunks());
     if (function == null) {
       return null;
     }

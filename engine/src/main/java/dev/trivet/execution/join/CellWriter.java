@@ -27,12 +27,10 @@ final class CellWriter {
    */
   boolean storeRows(RowChunk chunk, int[] addresses) {
     int count = chunk.rowCount;
-    narrowFirstWords(chunk.words, count);
+    narrowFirstWords(format.wordCount == 1 ? chunk.words : copyWords(chunk, 0), count);
     int previousBits = storeValues(0, addresses, count);
     for (int word = 1; word < format.wordCount; word++) {
-      for (int row = 0; row < count; row++) {
-        values[row] = chunk.words[row * format.wordCount + word];
-      }
+      long[] _ = copyWords(chunk, word);
       int _ = storeValues(word, addresses, count);
     }
     return (previousBits & 1) != 0;
@@ -43,13 +41,20 @@ final class CellWriter {
     cells.readWords(cells.findCommonPage(addresses, count), addresses, count, 0, 0, values);
   }
 
+  /** Returns {@link #values}, filled with one word of each row. */
+  private long[] copyWords(RowChunk chunk, int word) {
+    for (int row = 0; row < chunk.rowCount; row++) {
+      values[row] = chunk.words[row * chunk.wordCount + word];
+    }
+    return values;
+  }
+
   private void narrowFirstWords(long[] words, int count) {
     long[] output = values;
-    int stride = format.wordCount;
     long tagMask = format.getTagMask();
     int shift = format.matchBit - format.tagBits;
     for (int row = 0; row < count; row++) {
-      long word = words[row * stride];
+      long word = words[row];
       output[row] = ((word >>> shift) & ~tagMask) | (tagMask + 1) | (word & tagMask);
     }
   }

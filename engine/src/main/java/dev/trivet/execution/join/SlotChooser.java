@@ -25,30 +25,25 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
 
   /** Returns a function that suits codes which are mostly distinct, if they can be. */
   SlotFunction chooseFunction(List<RowChunk> chunks) {
-    SlotFunction ordered =
-        codeRange < rowCount / 2 ? null : chooseOrderedFunction(chunks, MIN_ROWS_PER_SCALED_ENTRY);
+    SlotFunction ordered = codeRange < rowCount / 2 ? null : chooseOrderedFunction(chunks);
     return ordered == null ? chooseFunctionForDuplicates(chunks) : ordered;
   }
 
-  /**
-   * Returns a direct function, or a scaled one whose entries have at least {@code minRowsPerEntry}
-   * on average unless they are few. Returns null if the codes seem too clustered for that.
-   */
-  @Nullable SlotFunction chooseOrderedFunction(List<RowChunk> chunks, int minRowsPerEntry) {
+  /** Returns a direct or a scaled function, or null if the codes seem too clustered for both. */
+  @Nullable SlotFunction chooseOrderedFunction(List<RowChunk> chunks) {
     if (codeRange <= getMaxDirectSlotCount()) {
       return new SlotFunction.Direct(minimumCode, roundToEntries(codeRange), 0);
     }
     long maxEntryCount =
         Math.clamp(
-            rowCount / minRowsPerEntry,
+            rowCount / MIN_ROWS_PER_SCALED_ENTRY,
             MIN_HASH_SLOT_COUNT >>> RankDirectory.ENTRY_SHIFT,
             SlotFunction.MAX_SLOT_COUNT >>> RankDirectory.ENTRY_SHIFT);
     int shift = Long.SIZE - Long.numberOfLeadingZeros((codeRange - 1) / maxEntryCount);
     long entryCount = ((codeRange - 1) >>> shift) + 1;
     SlotFunction scaled =
         new SlotFunction.Scaled(minimumCode, entryCount << RankDirectory.ENTRY_SHIFT, shift);
-    return rowCount <= RowChunk.WORD_CAPACITY
-            || isWorthTrying(scaled, chunks.getFirst(), minRowsPerEntry)
+    return rowCount <= RowChunk.WORD_CAPACITY || isWorthTrying(scaled, chunks.getFirst())
         ? scaled
         : null;
   }
@@ -57,7 +52,7 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
    * Returns whether few of the first rows collide. Since skewed codes make the build start over, a
    * large table must also have ordered rows or an ordered probe.
    */
-  private boolean isWorthTrying(SlotFunction scaled, RowChunk chunk, int minRowsPerEntry) {
+  private boolean isWorthTrying(SlotFunction scaled, RowChunk chunk) {
     long[] codes = new long[Math.min(chunk.rowCount, ORDER_SAMPLE_ROW_COUNT)];
     int descentCount = 0;
     for (int row = 0; row < codes.length; row++) {
@@ -72,8 +67,7 @@ record SlotChooser(JoinSpec spec, int rowCount, long minimumCode, long codeRange
       collisionCount += slots[i] == slots[i - 1] ? 1 : 0;
     }
     boolean isOrdered = descentCount <= codes.length / 4 || spec.keyFormat.hasTemporalKey();
-    return collisionCount <= codes.length * minRowsPerEntry / 16
-        && (isOrdered || rowCount < MIN_RANGED_ROW_COUNT);
+    return collisionCount <= codes.length / 8 && (isOrdered || rowCount < MIN_RANGED_ROW_COUNT);
   }
 
   /** Returns a function that puts few codes into a directory entry, however many rows each has. */

@@ -57,14 +57,16 @@ record SlotPartitions(List<List<RowChunk>> chunks, int entryCount) {
     int maxCount =
         getMaxPartitionCount((long) input.rowCount() * spec.wordCount, team.getLaneCount());
     int totalEntryCount = RankDirectory.getEntryCount(function);
-    Queue<RowChunk> pending = new ConcurrentLinkedQueue<>(input.chunks());
+    List<RowChunk> chunks = new ArrayList<>(input.chunks());
     input.chunks().clear();
     if (maxCount == 1) {
-      // The sorted rows of many buckets then pass through the table once, not once per bucket.
-      List<RowChunk> sorted = new ArrayList<>(pending);
-      sorted.sort(Comparator.comparingLong(chunk -> chunk.getCode(0, spec.codeMask)));
-      return new SlotPartitions(List.of(sorted), totalEntryCount);
+      if (chunks.size() > 1) {
+        // The sorted rows of many buckets then pass through the table once, not once per bucket.
+        chunks.sort(Comparator.comparingLong(chunk -> chunk.minimumCode));
+      }
+      return new SlotPartitions(List.of(chunks), totalEntryCount);
     }
+    Queue<RowChunk> pending = new ConcurrentLinkedQueue<>(chunks);
     int entryShift = Integer.SIZE - Integer.numberOfLeadingZeros(totalEntryCount / maxCount);
     int count = Math.ceilDiv(totalEntryCount, 1 << entryShift);
     RowPartitioner[] partitioners = new RowPartitioner[team.getLaneCount()];

@@ -33,6 +33,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -139,6 +141,18 @@ class LookupJoinTest {
     assertThat(table.hasUniqueCodes())
         .isEqualTo(generalTable.hasUniqueCodes())
         .isEqualTo(!keys.name().endsWith("DUPLICATE"));
+  }
+
+  @Test
+  void searchOfAFullDirectoryEntryEnds() {
+    List<Row> right = new ArrayList<>();
+    LongStream.range(1, 500).forEach(row -> right.add(new Row(row << 20, row)));
+    LongStream.range(0, Integer.SIZE).forEach(row -> right.add(new Row(2 * row, row)));
+    List<Row> left = LongStream.range(0, 99).mapToObj(key -> new Row(key, key)).toList();
+
+    assertThat(buildTable(right, 0)).isInstanceOf(CellTable.class);
+    verifyJoin(
+        new Scenario(JoinType.LEFT, false, 12, right), left, createContext(99, 1 << 30, 0), 1);
   }
 
   private static BuildTable buildTable(List<Row> right, int disabledCount) {
