@@ -37,6 +37,9 @@ public record RenameRelationHandler(Statement.RenameRelation rename) implements 
       return;
     }
     context.getAccess().checkPrivilege(relation, Privilege.OWN);
+    if (relation instanceof Table) {
+      NameResolver.requireKind(relation, rename.kind());
+    }
     Schema schema = getNewSchema(relation, context);
     context.getAccess().checkPrivilege(schema, Privilege.CREATE);
     if (rename.newName() == null && schema.id() == relation.getSchemaId()) {
@@ -44,9 +47,7 @@ public record RenameRelationHandler(Statement.RenameRelation rename) implements 
     }
     String newName = Objects.requireNonNullElse(rename.newName(), relation.name());
     switch (relation) {
-      case Table table ->
-          transaction.renameTable(
-              NameResolver.requireKind(table, rename.kind()).id(), schema.id(), newName);
+      case Table table -> transaction.renameTable(table.id(), schema.id(), newName);
       case View view -> transaction.getObjectChanges().renameView(view, schema.id(), newName);
     }
   }
