@@ -21,16 +21,20 @@ public final class KeyStripes {
   /** Rounding then changes a task's share by at most 3%. */
   private static final int MAX_MEAN_RANGE_LENGTH = 64;
 
+  private static final int FIELD_BITS = 20;
+  private static final long FIELD_MASK = (1L << FIELD_BITS) - 1;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final List<Domain> domains;
   private final int[] keyIndexes;
-  private final int defaultTask;
 
-  /** The task of each position in a stripe. */
-  private final char[] positionTasks;
+  /**
+   * For each position in a stripe, and then for invalid codes: from the low bits up, the task, the
+   * length of its range, and the rank in that range.
+   */
+  private final long[] positionEntries;
 
-  private final int[] rangeStarts;
+  private long[] rowEntries = new long[0];
   private long[] localKeys = new long[0];
 
   /**
@@ -42,18 +46,20 @@ public final class KeyStripes {
   public KeyStripes(List<Domain> domains, int[] keyIndexes, int[] bucketTasks, int defaultTask) {
     this.domains = domains;
     this.keyIndexes = keyIndexes;
-    this.defaultTask = defaultTask;
+
     int[] bucketCounts = countBuckets(bucketTasks);
     int taskCount = bucketCounts.length;
-    positionTasks =
-        new char
-            [Math.min(MAX_STRIPE_LENGTH, Integer.highestOneBit(MAX_MEAN_RANGE_LENGTH * taskCount))];
-    rangeStarts = new int[taskCount + 1];
+    int stripeLength =
+        Math.min(MAX_STRIPE_LENGTH, Integer.highestOneBit(MAX_MEAN_RANGE_LENGTH * taskCount));
+    positionEntries = new long[stripeLength + 1];
+    positionEntries[stripeLength] = defaultTask;
     long bucketCount = 0;
-    for (int task = 0; task < taskCount; task++) {
+    for (int task = 0, position = 0; task < taskCount; task++) {
       bucketCount += bucketCounts[task];
-      rangeStarts[task + 1] = (int) (bucketCount * positionTasks.length / bucketTasks.length);
-      Arrays.fill(positionTasks, rangeStarts[task], rangeStarts[task + 1], (char) task);
+      long length = bucketCount * stripeLength / bucketTasks.length - position;
+      for (long rank = 1; rank <= length; rank++) {
+        positionEntries[position++] = task | (length << FIELD_BITS) | (rank << (2 * FIELD_BITS));
+      }
     }
   }
 
@@ -83,6 +89,7 @@ public final class KeyStripes {
     int rowCount = batch.rowCount();
     if (localKeys.length < rowCount) {
       localKeys = new long[Math.max(rowCount, 2 * localKeys.length)];
+      rowEntries = new long[localKeys.length];
     }
     Arrays.fill(localKeys, 0, rowCount, 0);
     long multiplier = 1;
@@ -97,7 +104,10 @@ public final class KeyStripes {
       }
       multiplier *= range + 1;
     }
-    localizeCodes(localKeys, tasks, rowCount);
+    int shift = Integer.numberOfTrailingZeros(positionEntries.length - 1);
+    findPositions(localKeys, shift, rowEntries, rowCount);
+    lookUpEntries(positionEntries, rowEntries, tasks, rowCount);
+    localizeCodes(localKeys, shift, rowEntries, rowCount);
     return localKeys;
   }
 
@@ -113,19 +123,29 @@ public final class KeyStripes {
     return counts;
   }
 
-  private void localizeCodes(long[] codes, int[] tasks, int rowCount) {
-    char[] owners = positionTasks;
-    int[] starts = rangeStarts;
-    int shift = Integer.numberOfTrailingZeros(owners.length);
+  private static void findPositions(long[] codes, int shift, long[] positions, int rowCount) {
+    long mask = (1L << shift) - 1;
     for (int row = 0; row < rowCount; row++) {
       long code = codes[row];
-      long stripe = code >>> shift;
-      int position = (int) (code + ((stripe * MULTIPLIER) >>> -shift)) & (owners.length - 1);
-      int task = owners[position];
       long invalidMask = code >> (Long.SIZE - 1);
-      codes[row] =
-          (stripe * (starts[task + 1] - starts[task]) + position - starts[task] + 1) & ~invalidMask;
-      tasks[row] = task ^ ((task ^ defaultTask) & (int) invalidMask);
+      long rotation = ((code >>> shift) * MULTIPLIER) >>> -shift;
+      positions[row] = (((code + rotation) | invalidMask) & mask) - invalidMask;
+    }
+  }
+
+  /** Replaces each position with its entry. The compiler vectorizes all other loops. */
+  private static void lookUpEntries(long[] entries, long[] positions, int[] tasks, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long entry = entries[(int) positions[row]];
+      positions[row] = entry;
+      tasks[row] = (int) (entry & FIELD_MASK);
+    }
+  }
+
+  private static void localizeCodes(long[] codes, int shift, long[] entries, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long length = (entries[row] >>> FIELD_BITS) & FIELD_MASK;
+      codes[row] = (codes[row] >>> shift) * length + (entries[row] >>> (2 * FIELD_BITS));
     }
   }
 }

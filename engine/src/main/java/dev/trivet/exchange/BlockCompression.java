@@ -2,7 +2,6 @@ package dev.trivet.exchange;
 
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
 import io.airlift.compress.v3.zstd.ZstdJavaCompressor;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -23,8 +22,7 @@ final class BlockCompression {
 
   /** Returns {@code block} itself unless its compressed form is smaller. */
   static byte[] compressBlock(byte[] block, int rowBytes) {
-    ByteBuffer header = Blocks.wrap(block);
-    int rowCount = Blocks.getRowCount(header, 0);
+    int rowCount = Blocks.getRowCount(block, 0);
     if (rowCount < MIN_ROW_COUNT) {
       return block;
     }
@@ -50,25 +48,24 @@ final class BlockCompression {
     Blocks.wrap(output)
         .putInt(length)
         .putInt(-rowCount)
-        .putInt(Blocks.getAddress(header, 0))
+        .putInt(Blocks.getAddress(block, 0))
         .putInt(block.length);
     return Arrays.copyOf(output, length);
   }
 
   /** Returns the original of the compressed block at {@code offset}. */
   static byte[] decompressBlock(byte[] message, int offset, int rowBytes) {
-    ByteBuffer payload = Blocks.wrap(message);
-    int rowCount = -Blocks.getRowCount(payload, offset);
-    int blockBytes = payload.getInt(offset + Blocks.HEADER_BYTES);
+    int rowCount = -Blocks.getRowCount(message, offset);
+    int blockBytes = Blocks.wrap(message).getInt(offset + Blocks.HEADER_BYTES);
     byte[] planes = new byte[blockBytes - Blocks.HEADER_BYTES];
-    int frameBytes = Blocks.getLength(payload, offset) - FRAMES_OFFSET;
+    int frameBytes = Blocks.getLength(message, offset) - FRAMES_OFFSET;
     ZstdDecompressor.create()
         .decompress(message, offset + FRAMES_OFFSET, frameBytes, planes, 0, planes.length);
     byte[] block = new byte[blockBytes];
     Blocks.wrap(block)
         .putInt(blockBytes)
         .putInt(rowCount)
-        .putInt(Blocks.getAddress(payload, offset));
+        .putInt(Blocks.getAddress(message, offset));
     for (int position = 0; position < rowBytes; position++) {
       copyBytes(
           planes,

@@ -5,7 +5,6 @@ import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.Vector;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +57,11 @@ final class BlockCursor {
 
   /** Starts on the block at {@code offset} of {@code message}, and returns its end. */
   int openBlock(byte[] message, int offset) {
-    ByteBuffer headers = Blocks.wrap(message);
-    int end = offset + Blocks.getLength(headers, offset);
-    boolean isCompressed = Blocks.getRowCount(headers, offset) < 0;
+    int end = offset + Blocks.getLength(message, offset);
+    boolean isCompressed = Blocks.getRowCount(message, offset) < 0;
     payloadBytes =
         isCompressed ? BlockCompression.decompressBlock(message, offset, rowBytes) : message;
-    blockRowCount = Math.abs(Blocks.getRowCount(headers, offset));
+    blockRowCount = Math.abs(Blocks.getRowCount(message, offset));
     blockRow = 0;
     rowOffset = (isCompressed ? 0 : offset) + Blocks.HEADER_BYTES;
     stringEnd = isCompressed ? payloadBytes.length : end;

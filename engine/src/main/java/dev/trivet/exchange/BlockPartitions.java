@@ -127,7 +127,7 @@ public final class BlockPartitions {
     prefetchRun(run);
     int start = 0;
     for (byte[] block : run.blocks) {
-      int end = start + Blocks.getRowCount(Blocks.wrap(block), 0);
+      int end = start + Blocks.getRowCount(block, 0);
       cursor.gatherWord(block, Blocks.HEADER_BYTES, 0, (1L << bitCount) - 1, output, start, end);
       start = end;
     }
@@ -158,7 +158,7 @@ public final class BlockPartitions {
 
   private void addBlock(Run run, byte[] block) {
     run.blocks.add(block);
-    run.rowCount += Blocks.getRowCount(Blocks.wrap(block), 0);
+    run.rowCount += Blocks.getRowCount(block, 0);
     run.bytes += block.length;
     totalBytes += block.length;
   }

@@ -25,6 +25,9 @@ final class Blocks {
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Blocks() {}
 
   static ByteBuffer wrap(byte[] payload) {
@@ -32,23 +35,25 @@ final class Blocks {
   }
 
   static void writeHeader(byte[] block, int length, int rowCount, int address) {
-    wrap(block).putInt(length).putInt(rowCount).putInt(address);
+    INT_VIEW.set(block, 0, length);
+    INT_VIEW.set(block, Integer.BYTES, rowCount);
+    setAddress(block, address);
   }
 
-  static int getLength(ByteBuffer payload, int blockOffset) {
-    return payload.getInt(blockOffset);
+  static int getLength(byte[] payload, int blockOffset) {
+    return (int) INT_VIEW.get(payload, blockOffset);
   }
 
-  static int getRowCount(ByteBuffer payload, int blockOffset) {
-    return payload.getInt(blockOffset + Integer.BYTES);
+  static int getRowCount(byte[] payload, int blockOffset) {
+    return (int) INT_VIEW.get(payload, blockOffset + Integer.BYTES);
   }
 
   static void setAddress(byte[] block, int address) {
-    wrap(block).putInt(2 * Integer.BYTES, address);
+    INT_VIEW.set(block, 2 * Integer.BYTES, address);
   }
 
-  static int getAddress(ByteBuffer payload, int blockOffset) {
-    return payload.getInt(blockOffset + 2 * Integer.BYTES);
+  static int getAddress(byte[] payload, int blockOffset) {
+    return (int) INT_VIEW.get(payload, blockOffset + 2 * Integer.BYTES);
   }
 
   /** Returns the bytes from one row to the next; at least 1, so that a block's rows are bounded. */

@@ -3,7 +3,6 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.RowLayout;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
@@ -81,11 +80,10 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
 
   @Override
   public void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges) {
-    ByteBuffer blocks = Blocks.wrap(payload);
-    for (int offset = 0; offset < payload.length; offset += Blocks.getLength(blocks, offset)) {
+    for (int offset = 0; offset < payload.length; offset += Blocks.getLength(payload, offset)) {
       for (RelayGraph.Edge edge : edges) {
-        if (usesTree || isBeforeOrigin(edge.worker(), Blocks.getAddress(blocks, offset))) {
-          relay.forwardBlocks(edge.worker(), payload, offset, Blocks.getLength(blocks, offset));
+        if (usesTree || isBeforeOrigin(edge.worker(), Blocks.getAddress(payload, offset))) {
+          relay.forwardBlocks(edge.worker(), payload, offset, Blocks.getLength(payload, offset));
         }
       }
     }

@@ -1,6 +1,5 @@
 package dev.trivet.exchange;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +36,10 @@ final class GridRoute implements Relay.Distributor {
 
   @Override
   public void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges) {
-    ByteBuffer blocks = Blocks.wrap(payload);
     for (int start = 0, end = 0; start < payload.length; start = end) {
-      int task = Blocks.getAddress(blocks, start);
-      while (end < payload.length && Blocks.getAddress(blocks, end) == task) {
-        end += Blocks.getLength(blocks, end);
+      int task = Blocks.getAddress(payload, start);
+      while (end < payload.length && Blocks.getAddress(payload, end) == task) {
+        end += Blocks.getLength(payload, end);
       }
       Inbox inbox = inboxes.get(task);
       if (inbox == null) {

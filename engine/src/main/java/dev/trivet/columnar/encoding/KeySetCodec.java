@@ -7,7 +7,8 @@ import java.util.Arrays;
  *
  * <p>This is the Elias-Fano layout: the keys' high bits in unary, and their low bits verbatim. It
  * needs the keys ordered only by their high bits, so one pass of a counting sort suffices, where
- * {@link LongSetCodec} needs a full sort. Equal keys that become adjacent are encoded once.
+ * {@link LongSetCodec} needs a full sort. Equal keys that become adjacent are encoded once. Keys
+ * from a narrow range need no sort: a bitmap gives their ranks, and removes all duplicates.
  */
 public final class KeySetCodec {
   public static final int MAX_KEY_COUNT = 1 << Character.SIZE;
@@ -16,6 +17,7 @@ public final class KeySetCodec {
   private char[] inputIndexes = new char[0];
   private long[] values = new long[0];
   private long[] bitmap = new long[0];
+  private long[] presentKeys = new long[0];
 
   /**
    * Appends 1 to {@link #MAX_KEY_COUNT} non-negative keys, and returns the index of each among the
@@ -29,15 +31,22 @@ public final class KeySetCodec {
       minimum = Math.min(minimum, keys[i]);
       maximum = Math.max(maximum, keys[i]);
     }
-    int lowBitCount =
-        Math.max(0, BitPacking.getWidth(maximum - minimum) - BitPacking.getWidth(count));
-    int cellCount = (int) ((maximum - minimum) >>> lowBitCount) + 1;
-    countCells(keys, count, minimum, lowBitCount, cellCount);
-    sortByCell(keys, count, minimum, lowBitCount);
+    long range = maximum - minimum;
     char[] decodedIndexes = new char[count];
     Arrays.fill(bitmap, 0);
-    int distinctCount = splitKeys(count, lowBitCount, decodedIndexes);
-    int wordCount = Math.ceilDiv(cellCount + distinctCount, Long.SIZE);
+    int distinctCount;
+    int lowBitCount;
+    if (range / Long.SIZE < count) {
+      distinctCount = markKeys(keys, count, minimum, (int) (range / Long.SIZE) + 1);
+      lowBitCount = getLowBitCount(range, distinctCount);
+      rankKeys(keys, minimum, lowBitCount, decodedIndexes);
+    } else {
+      lowBitCount = getLowBitCount(range, count);
+      countCells(keys, count, minimum, lowBitCount, (int) (range >>> lowBitCount) + 1);
+      sortByCell(keys, count, minimum, lowBitCount);
+      distinctCount = splitKeys(count, lowBitCount, decodedIndexes);
+    }
+    int wordCount = Math.ceilDiv((int) (range >>> lowBitCount) + 1 + distinctCount, Long.SIZE);
     output.writeVarLong(distinctCount);
     output.writeVarLong(wordCount);
     output.writeVarLong(minimum);
@@ -69,6 +78,42 @@ public final class KeySetCodec {
   /** Returns an array that is valid until the next call of another method. */
   public long[] getDecodedKeys() {
     return values;
+  }
+
+  private static int getLowBitCount(long range, int count) {
+    return Math.max(0, BitPacking.getWidth(range) - BitPacking.getWidth(count));
+  }
+
+  /** Sets each key's bit and the rank of each word's first key, and returns the distinct count. */
+  private int markKeys(long[] keys, int count, long minimum, int wordCount) {
+    if (presentKeys.length < wordCount) {
+      presentKeys = new long[wordCount + wordCount / 4];
+    }
+    long[] words = presentKeys;
+    Arrays.fill(words, 0, wordCount, 0);
+    for (int i = 0; i < count; i++) {
+      int value = (int) (keys[i] - minimum);
+      words[value >>> 6] |= 1L << value;
+    }
+    int rank = 0;
+    for (int word = 0; word < wordCount; word++) {
+      cellStarts[word] = rank;
+      rank += Long.bitCount(words[word]);
+    }
+    return rank;
+  }
+
+  /** Like {@link #splitKeys}, after {@link #markKeys}. */
+  private void rankKeys(long[] keys, long minimum, int lowBitCount, char[] decodedIndexes) {
+    int lowMask = (1 << lowBitCount) - 1;
+    for (int i = 0; i < decodedIndexes.length; i++) {
+      int value = (int) (keys[i] - minimum);
+      int index = cellStarts[value >>> 6] + Long.bitCount(presentKeys[value >>> 6] << ~value) - 1;
+      decodedIndexes[i] = (char) index;
+      values[index] = value & lowMask;
+      int bit = (value >>> lowBitCount) + index;
+      bitmap[bit >>> 6] |= 1L << bit;
+    }
   }
 
   private void countCells(long[] keys, int count, long minimum, int lowBitCount, int cellCount) {

@@ -2,7 +2,6 @@ package dev.trivet.execution.join;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.columnar.FlagSelector;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.kernel.CompiledFilter;
 import dev.trivet.plan.JoinType;
@@ -15,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class LookupProber {
   private final JoinType type;
-  private final int matchBit;
+
   private final WordFinder finder;
   private final @Nullable Residual residual;
   private final LookupProjector projector;
   private final @Nullable ChainLink link;
   private final BatchSink downstream;
-  private final FlagSelector selector = new FlagSelector();
+  private final MatchSelector selector;
   private int[] selection = new int[0];
   private int[] residualSelection = new int[0];
 
@@ -32,7 +31,7 @@ final class LookupProber {
     this.finder = finder;
     this.downstream = downstream;
     type = spec.join.type();
-    matchBit = spec.getMatchBit();
+    selector = new MatchSelector(spec);
     projector = new LookupProjector(spec, spec.outputSources);
     residual =
         spec.hasCondition
@@ -60,7 +59,7 @@ final class LookupProber {
   void probe(Batch batch) {
     int rowCount = batch.rowCount();
     long[][] words = finder.findWords(batch);
-    int matchCount = countMatches(words[0], rowCount, matchBit);
+    int matchCount = selector.countMatches(words[0], rowCount);
     if (matchCount < rowCount && type.keepsUnmatchedLeft() && type != JoinType.ANTI) {
       downstream.accept(projector.projectOuterRows(batch, words));
       return;
@@ -72,10 +71,7 @@ final class LookupProber {
     }
     int count = type == JoinType.ANTI ? rowCount - matchCount : matchCount;
     if (count > 0 && count < rowCount) {
-      if (selection.length < rowCount) {
-        selection = new int[words[0].length];
-      }
-      selectRows(words[0], rowCount);
+      selection = selector.selectRows(words[0], rowCount, type == JoinType.ANTI, selection);
     }
     if (residual != null && count > 0) {
       count = retainRows(residual, batch, words, count);
@@ -116,23 +112,5 @@ final class LookupProber {
     for (int i = 0; i < count; i++) {
       indexes[i] = rows[indexes[i]];
     }
-  }
-
-  private static int countMatches(long[] firstWords, int rowCount, int matchBit) {
-    long count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      count += (firstWords[row] >>> matchBit) & 1;
-    }
-    return (int) count;
-  }
-
-  private void selectRows(long[] firstWords, int rowCount) {
-    byte[] flags = selector.getFlags(rowCount);
-    long inversion = type == JoinType.ANTI ? 1 : 0;
-    int shift = matchBit;
-    for (int row = 0; row < rowCount; row++) {
-      flags[row] = (byte) (((firstWords[row] >>> shift) & 1) ^ inversion);
-    }
-    int _ = selector.selectRows(rowCount, selection);
   }
 }

@@ -41,6 +41,8 @@ final class RemoteJoinPipeline implements Pipeline {
   private static final int JOINED_ROWS_ID_OFFSET = 1 << 19;
 
   private static final double SHARED_BUDGET_FRACTION = 0.4;
+  private static final double EARLY_REQUESTS_PER_OWNER = 0.25;
+  private static final double LAST_LOOKUP_EARLY_REQUESTS_PER_OWNER = 1.5;
 
   private final FragmentExecutor executor;
   private final Join join;
@@ -122,15 +124,31 @@ final class RemoteJoinPipeline implements Pipeline {
     long maxPoolBytes =
         spec.getRouting().maxPoolBytes() / executor.getLocalTaskCount() / executor.getLaneCount();
     double budgetFraction = feedsRepartition() ? SHARED_BUDGET_FRACTION : 1;
-    TopThreshold threshold = executor.analysis.getThreshold();
-    boolean needsEarlyRows = threshold != null && threshold.bounds.affects(exchange);
     var lane =
         new LookupSender.Lane(
-            scope.task, executor.layout, budgetFraction, maxPoolBytes, needsEarlyRows);
+            scope.task, executor.layout, budgetFraction, maxPoolBytes, countEarlyRequests());
     UnaryOperator<BatchSink> senderFactory =
         sink -> LookupSender.create(spec, lane, requests, executor.context, sink);
     profileExchange(sinks -> input.run(LaneSinks.wrapEach(sinks, senderFactory)))
         .run(LaneSinks.wrapEach(outputs, sink -> new ReplyJoiner(spec, sink)));
+  }
+
+  /** A top-N threshold rises only with rows that reach the sort. */
+  private int countEarlyRequests() {
+    TopThreshold threshold = executor.analysis.getThreshold();
+    if (threshold == null || !threshold.bounds.affects(exchange)) {
+      return 0;
+    }
+    // An earlier lookup emits all its rows while the last one is still filling.
+    boolean isLastLookup =
+        Plans.listProbePath(threshold.bounds.source()).stream()
+            .filter(node -> node instanceof Join other && other.isRemote())
+            .limit(1)
+            .allMatch(node -> ((Join) node).id() == join.id());
+    return (int)
+        Math.ceil(
+            executor.getTaskCount()
+                * (isLastLookup ? LAST_LOOKUP_EARLY_REQUESTS_PER_OWNER : EARLY_REQUESTS_PER_OWNER));
   }
 
   /** Such an exchange asks for its buffers only when a window is full and can no longer yield. */

@@ -33,22 +33,19 @@ public final class LookupSender implements BatchSink {
   /** At least this part of the rows' bytes is reserved for open requests and their replies. */
   private static final int ROW_BYTES_PER_REPLY_BYTE = 16;
 
-  /** Early requests go to one in this many owners, which bounds the messages that they add. */
-  private static final int OWNERS_PER_EARLY_REQUEST = 4;
-
   /**
    * Where a sender runs.
    *
    * @param budgetFraction the most of the exchange buffers for the join on this worker
    * @param maxPoolBytes the most of the pool for the lane
-   * @param needsEarlyRows whether the first joined rows let the pipeline skip later ones
+   * @param earlyRequestCount how many requests to send after only one batch of rows each
    */
   public record Lane(
       int task,
       TaskLayout layout,
       double budgetFraction,
       long maxPoolBytes,
-      boolean needsEarlyRows) {}
+      int earlyRequestCount) {}
 
   /** {@code replyIndexes} has the index of each row's key in the reply. */
   private record OpenRequest(BlockPartitions.Run rows, char[] replyIndexes) {}
@@ -71,6 +68,7 @@ public final class LookupSender implements BatchSink {
   private int[] owners = new int[0];
   private long[] requestKeys = new long[0];
   private int remainingEarlyRequestCount;
+  private long rowCountSinceEarlyRequest;
   private long replyBytes;
   private long reservedBytes;
 
@@ -95,8 +93,7 @@ public final class LookupSender implements BatchSink {
     keyPacker = new RowPacker(spec.keyLayout);
     pendingRows = new BlockPartitions(spec.pendingLayout, taskCount, context.getBatchRowCount());
     replyCodec = new ReplyCodec(spec);
-    remainingEarlyRequestCount =
-        lane.needsEarlyRows ? Math.ceilDiv(taskCount, OWNERS_PER_EARLY_REQUEST) : 0;
+    remainingEarlyRequestCount = lane.earlyRequestCount;
   }
 
   /**
@@ -125,7 +122,9 @@ public final class LookupSender implements BatchSink {
         sendRequest(owner);
       }
     }
-    if (remainingEarlyRequestCount > 0) {
+    rowCountSinceEarlyRequest += batch.rowCount();
+    if (remainingEarlyRequestCount > 0 && rowCountSinceEarlyRequest >= context.getBatchRowCount()) {
+      rowCountSinceEarlyRequest -= context.getBatchRowCount();
       remainingEarlyRequestCount--;
       var _ = trySendLargestRequest();
     }

@@ -6,6 +6,7 @@ import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.BitRowCodec;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.execution.join.MatchSelector;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -21,11 +22,12 @@ final class ReplyCodec {
   private ByteInput reply = new ByteInput(new byte[0], 0);
   private char[] rowIndexes = {};
   private long[][] buildWords;
+  private int[] matches = {};
   private int readRowCount;
 
   ReplyCodec(LookupSpec spec) {
     rowCodec = spec.buildRowCodec;
-    selector = new MatchSelector(spec);
+    selector = new MatchSelector(spec.joinSpec);
     buildWords = new long[rowCodec.layout().getWordCount()][0];
   }
 
@@ -37,7 +39,7 @@ final class ReplyCodec {
     output.clear();
     output.writeVarLong(isSparse ? keyCount : 0);
     if (isSparse) {
-      int[] matches = selector.selectMatches(words[0], keyCount);
+      matches = selector.selectRows(words[0], keyCount, /* selectsUnmatched= */ false, matches);
       writeBitmap(matches, matchCount, keyCount);
       for (long[] word : words) {
         compactWords(word, matches, matchCount);

@@ -6,6 +6,7 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
+import dev.trivet.execution.join.MatchSelector;
 import dev.trivet.execution.join.SplitLookup;
 import java.util.Arrays;
 
@@ -22,12 +23,13 @@ public final class ReplyJoiner implements BatchSink {
   private final int pendingColumnCount;
   private final BatchGatherer gatherer;
   private final long[][] buildWords;
+  private int[] matches = {};
 
   public ReplyJoiner(LookupSpec spec, BatchSink downstream) {
     this.spec = spec;
     this.downstream = downstream;
     lookup = new SplitLookup(spec.joinSpec, downstream);
-    selector = new MatchSelector(spec);
+    selector = new MatchSelector(spec.joinSpec);
     keyUnpacker = new RowUnpacker(spec.keyLayout);
     otherUnpacker = new RowUnpacker(spec.pendingLayout);
     pendingColumnCount = spec.pendingLayout.getPackedTypes().size();
@@ -58,9 +60,10 @@ public final class ReplyJoiner implements BatchSink {
     long[] firstWords = getBuildWords(answered, 0);
     int rowCount = answered.rowCount();
     int matchCount = selector.countMatches(firstWords, rowCount);
-    return matchCount == rowCount
-        ? answered
-        : gatherer.gather(answered, selector.selectMatches(firstWords, rowCount), matchCount);
+    if (matchCount < rowCount) {
+      matches = selector.selectRows(firstWords, rowCount, /* selectsUnmatched= */ false, matches);
+    }
+    return gatherer.filter(answered, matches, matchCount);
   }
 
   private long[] getBuildWords(Batch answered, int word) {

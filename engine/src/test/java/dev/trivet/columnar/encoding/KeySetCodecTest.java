@@ -29,6 +29,13 @@ class KeySetCodecTest {
   }
 
   @Test
+  void denseKeysTakeNoMoreBitsThanSparseOnesBeyondTheirGaps() {
+    int bytes = assertRoundTrip(random.longs(4000, 0, 4000L << 4).toArray());
+
+    assertThat(bytes * 8.0 / 4000).isLessThan(6);
+  }
+
+  @Test
   void fewDistinctKeysAreEncodedOnce() {
     assertThat(assertRoundTrip(random.longs(4000, 0, 100).toArray())).isLessThan(50);
   }
