@@ -10,6 +10,7 @@ import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.scan.ParallelScan;
 import dev.trivet.storage.scan.ReadAhead;
+import dev.trivet.storage.scan.ScanCounters;
 import dev.trivet.storage.scan.ScanFilter;
 import dev.trivet.storage.scan.ScanRequest;
 import dev.trivet.storage.table.TableVersion;
@@ -33,27 +34,46 @@ record AttemptTables(
   @Override
   public ParallelScan planScan(
       Scan scan, int[] buckets, List<ScanFilter> filters, ReadAhead readAhead, int readOrder) {
+    return storage.planScan(
+        createRequest(scan, buckets, filters, readOrder),
+        attempt.laneCount,
+        readAhead,
+        profiler.getScanCounters(scan),
+        diskLag);
+  }
+
+  @Override
+  public void visitPages(Scan scan, int[] buckets, List<ScanFilter> filters) {
+    ParallelScan pages =
+        storage.planScan(
+            createRequest(scan, buckets, filters, 0),
+            1,
+            createReadAhead(),
+            new ScanCounters(),
+            diskLag);
+    try (BatchReader reader = pages.openReaders(List.of(filters)).getFirst()) {
+      while (reader.read() != null) {}
+    }
+  }
+
+  private ScanRequest createRequest(
+      Scan scan, int[] buckets, List<ScanFilter> filters, int readOrder) {
     int[] storageIndexes = new int[scan.columns().size()];
     Column[] columns = new Column[storageIndexes.length];
     for (int index = 0; index < columns.length; index++) {
       storageIndexes[index] = scan.columns().get(index).storageIndex();
       columns[index] = scan.columns().get(index).column();
     }
-    return storage.planScan(
-        new ScanRequest(
-            findTable(scan),
-            buckets,
-            storageIndexes,
-            filters,
-            Column.findIndexes(scan.outputs(), List.of(columns)),
-            batchRowCount,
-            attempt.request.options().usesBufferCache(),
-            attempt.account,
-            readOrder),
-        attempt.laneCount,
-        readAhead,
-        profiler.getScanCounters(scan),
-        diskLag);
+    return new ScanRequest(
+        findTable(scan),
+        buckets,
+        storageIndexes,
+        filters,
+        Column.findIndexes(scan.outputs(), List.of(columns)),
+        batchRowCount,
+        attempt.request.options().usesBufferCache(),
+        attempt.account,
+        readOrder);
   }
 
   @Override

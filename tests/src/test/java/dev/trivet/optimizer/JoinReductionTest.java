@@ -109,6 +109,43 @@ class JoinReductionTest {
   }
 
   @Test
+  void probeRangeSkipsBuildRowsAndKeepsEveryMatch() throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE orders AS SELECT i AS id, i % 7 AS kind FROM generate_series(0, 299999) i DISTRIBUTED BY (id);
+        CREATE TABLE events (id int, day date) DISTRIBUTED BY (id);
+        CREATE TABLE days AS SELECT DATE '2026-01-01' + i AS day, i / 10 AS period
+          FROM generate_series(0, 29) i DISTRIBUTED REPLICATED
+        """);
+    for (int start = 0; start < 300_000; start += 100_000) {
+      client.execute(
+          """
+          INSERT INTO events SELECT nullif(i, 100007), DATE '2026-01-01' + i / 10000
+          FROM generate_series(%d, %<d + 99999, 7) i
+          """
+              .formatted(start));
+    }
+    client.execute("DELETE FROM events WHERE id % 11 = 0");
+    client.execute("ALTER TABLE events ADD COLUMN note int");
+    client.execute("INSERT INTO events VALUES (5, '2026-01-15', 1), (NULL, '2026-01-15', 2)");
+    String sql =
+        "SELECT count(*), sum(kind * id), count(note) FROM events JOIN days USING (day) %s JOIN orders USING (id) WHERE %s";
+    for (int trial = 0; trial < 12; trial++) {
+      forceOptimization("range_filters");
+      client.execute("SET trivet.row_count_factors = 'orders=0.01'");
+      assertSameRowsWithoutFilters(
+          sql.formatted(
+              chooseText("", "", "LEFT", "RIGHT"),
+              chooseText(
+                  "period = 1", "day > '2026-01-24' AND kind < 3", "period = 9", "note IS NULL")));
+    }
+    client.execute(
+        "SET trivet.forced_optimizations = range_filters; SET trivet.disabled_optimizations = 'replanning, replication'");
+    assertThat(explainAnalyze(sql.formatted("", "period = 2")))
+        .containsPattern("Scan orders filtered by #\\d+ \\(range\\)");
+  }
+
+  @Test
   void payloadFilterKeepsEveryMatch() throws SQLException {
     for (String joinType : List.of("INNER", "LEFT")) {
       String sql =

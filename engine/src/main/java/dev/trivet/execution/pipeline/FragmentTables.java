@@ -31,4 +31,9 @@ public interface FragmentTables {
    * budget has room.
    */
   CompletableFuture<Void> getPrefetchSignal();
+
+  /**
+   * Shows {@code filters} the bounds of the scan's pages, and reads those that all of them accept.
+   */
+  void visitPages(Scan scan, int[] buckets, List<ScanFilter> filters);
 }

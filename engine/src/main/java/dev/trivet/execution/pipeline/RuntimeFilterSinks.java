@@ -10,6 +10,8 @@ import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.execution.join.KeyFilterBuilder;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.RuntimeFilter;
 import java.util.Iterator;
 import java.util.List;
@@ -38,6 +40,10 @@ final class RuntimeFilterSinks {
   List<BatchSink> wrap(List<BatchSink> sinks) {
     List<BatchSink> chain = sinks;
     for (RuntimeFilter filter : join.runtimeFilters()) {
+      if (filter.isProbeRange(join)) {
+        publishProbeRange(filter);
+        continue;
+      }
       int[] keyIndexes = Column.findIndexes(filter.keys(), join.right().outputs());
       List<DataType> types = Column.getTypes(filter.keys());
       Iterator<BatchSink> keySinks =
@@ -55,6 +61,16 @@ final class RuntimeFilterSinks {
                       sink));
     }
     return chain;
+  }
+
+  private void publishProbeRange(RuntimeFilter filter) {
+    Scan scan = (Scan) Plans.listProbePath(join.left()).getLast();
+    Batch bounds = PageRangeCollector.findRange(executor, scan, filter.keys().getFirst(), scope);
+    BatchSink collector =
+        createCollectors(filter, Column.getTypes(filter.keys()), /* receivesMessages= */ false)
+            .getFirst();
+    collector.accept(bounds);
+    collector.finish();
   }
 
   private static BatchSink copyKeys(int[] keyIndexes, BatchSink keySink, BatchSink sink) {
@@ -79,15 +95,15 @@ final class RuntimeFilterSinks {
     Scope owner = scope.find(executor.analysis.getFilterLevel(filter.id()));
     MemoryReservation memory = executor.context.createReservation();
     owner.addFilterMemory(memory);
+    int laneCount = filter.isProbeRange(join) ? 1 : executor.getLaneCount();
     KeyFilterBuilder builder =
-        new KeyFilterBuilder(
-            types, memory, executor.context.getMaxFilterKeyCount(), executor.getLaneCount());
+        new KeyFilterBuilder(types, memory, executor.context.getMaxFilterKeyCount(), laneCount);
     Consumer<Optional<KeyFilter>> publisher =
         built ->
             owner
                 .getFilter(filter.id())
                 .complete(filter.rangeOnly() ? built.map(KeyFilter::widenToRange) : built);
-    return IntStream.range(0, executor.getLaneCount())
+    return IntStream.range(0, laneCount)
         .<BatchSink>mapToObj(lane -> new Collector(builder, lane, receivesMessages, publisher))
         .toList();
   }

@@ -1,7 +1,5 @@
 package dev.trivet.coordinator.query;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Join;
@@ -13,6 +11,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Decides whether every attempt gets the same rows from a subplan, on any layout. It extends {@link
@@ -27,7 +26,9 @@ final class Repeatability {
     this.fragments = fragments;
     for (Fragment fragment : fragments) {
       for (Join join : Plans.findNodes(fragment.root(), Join.class)) {
-        join.runtimeFilters().forEach(filter -> filterSources.put(filter.id(), join));
+        join.runtimeFilters().stream()
+            .filter(filter -> !filter.isProbeRange(join))
+            .forEach(filter -> filterSources.put(filter.id(), join));
       }
     }
   }
@@ -48,9 +49,8 @@ final class Repeatability {
         && switch (node) {
           case Scan scan ->
               scan.runtimeFilters().stream()
-                  .allMatch(
-                      target ->
-                          isRepeatable(requireNonNull(filterSources.get(target.id())).right()));
+                  .flatMap(target -> Stream.ofNullable(filterSources.get(target.id())))
+                  .allMatch(source -> isRepeatable(source.right()));
           case ReadOutput read -> isRepeatable(fragments.get(read.fragmentId()).root());
           default -> true;
         };

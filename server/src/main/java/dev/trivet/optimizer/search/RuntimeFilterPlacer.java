@@ -63,6 +63,17 @@ final class RuntimeFilterPlacer {
             .filter(key -> !key.nullSafe())
             .forEach(key -> filterBuildSide(join, key));
       }
+      ProbeRangeFilter range =
+          ProbeRangeFilter.chooseFilter(context, join, requireNonNull(steps.get(join.id())));
+      if (range != null) {
+        addTarget(
+            join,
+            id ->
+                new RuntimeFilter(
+                    id, List.of(range.key().left()), /* global= */ false, /* rangeOnly= */ true),
+            range.buildScan(),
+            List.of(range.key().right()));
+      }
     }
     return PlanNodes.transformBottomUp(root, this::attachFilters);
   }
