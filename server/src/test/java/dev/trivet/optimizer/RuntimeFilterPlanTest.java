@@ -2,6 +2,7 @@ package dev.trivet.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Scan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,5 +37,15 @@ class RuntimeFilterPlanTest {
         .filter(scan -> !scan.runtimeFilters().isEmpty())
         .map(Scan::tableName)
         .toList();
+  }
+
+  @Test
+  void doesNotRepartitionForTheRangeFilterOfASmallTable() {
+    OptimizedPlan plan = TestPlanner.create(0, 8, 2e9, 2e9, 6_000_000_000L).planQuery(6);
+
+    assertThat(TestPlanner.findNodes(plan, Join.class))
+        .filteredOn(join -> join.keys().getFirst().left().name().equals("sale_date"))
+        .singleElement()
+        .matches(Join::isReplicated);
   }
 }

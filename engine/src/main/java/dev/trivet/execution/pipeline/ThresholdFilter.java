@@ -2,6 +2,7 @@ package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Domain;
+import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
@@ -15,12 +16,17 @@ import java.util.List;
 
 /** Drops the rows whose bound is below a {@link TopThreshold}. A NULL bound always passes. */
 final class ThresholdFilter implements ScanFilter {
+  /** After this many accepted pages in a row, only one page in as many is tested by arithmetic. */
+  private static final int PAGE_TEST_INTERVAL = 16;
+
   private final TopThreshold threshold;
   private final Expression bound;
   private final List<Column> columns;
   private final int[] columnIndexes;
   private final CompiledExpression evaluator;
   private final boolean skipsPages;
+  private final FlagSelector selector = new FlagSelector();
+  private long acceptedPageCount;
 
   /**
    * Creates a filter of rows with {@code inputColumns}.
@@ -48,6 +54,11 @@ final class ThresholdFilter implements ScanFilter {
     if (!skipsPages || minimumScore == Long.MIN_VALUE) {
       return true;
     }
+    if (++acceptedPageCount > PAGE_TEST_INTERVAL
+        && acceptedPageCount % PAGE_TEST_INTERVAL != 0
+        && columns.size() > 1) {
+      return true;
+    }
     Domain range =
         Domains.infer(
             bound,
@@ -56,22 +67,25 @@ final class ThresholdFilter implements ScanFilter {
               return Domain.ofRange(true, minimums[index], maximums[index]);
             });
     long mask = threshold.getScoreMask();
-    return Math.max(range.minimum() ^ mask, range.maximum() ^ mask) >= minimumScore;
+    boolean mayMatch = Math.max(range.minimum() ^ mask, range.maximum() ^ mask) >= minimumScore;
+    acceptedPageCount = mayMatch ? acceptedPageCount : 0;
+    return mayMatch;
   }
 
   @Override
   public int select(Batch input, int[] selection) {
     LongVector bounds = (LongVector) evaluator.evaluate(input);
-    long[] values = bounds.values();
+    int rowCount = input.rowCount();
+    byte[] flags = selector.getFlags(rowCount);
+    flagScores(
+        bounds.values(), threshold.getScoreMask(), threshold.getThreshold(), flags, rowCount);
     boolean[] nulls = bounds.nulls();
-    long mask = threshold.getScoreMask();
-    long minimumScore = threshold.getThreshold();
-    int count = 0;
-    for (int row = 0; row < input.rowCount(); row++) {
-      selection[count] = row;
-      count += (values[row] ^ mask) >= minimumScore || (nulls != null && nulls[row]) ? 1 : 0;
+    if (nulls != null) {
+      for (int row = 0; row < rowCount; row++) {
+        flags[row] |= (byte) (nulls[row] ? 1 : 0);
+      }
     }
-    return count;
+    return selector.selectRows(rowCount, selection);
   }
 
   @Override
@@ -82,5 +96,16 @@ final class ThresholdFilter implements ScanFilter {
   @Override
   public boolean isPure() {
     return !ExpressionProperties.canFail(bound) && !ExpressionProperties.isVolatile(bound);
+  }
+
+  private static void flagScores(
+      long[] values, long mask, long minimumScore, byte[] flags, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      long score = values[row] ^ mask;
+      long difference = score - minimumScore;
+      // An overflow inverts the sign of the difference.
+      long sign = difference ^ ((score ^ minimumScore) & (score ^ difference));
+      flags[row] = (byte) (~sign >>> (Long.SIZE - 1));
+    }
   }
 }

@@ -16,10 +16,7 @@ import java.util.List;
  */
 public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
   /** Routing a key, sorting, encoding and decoding it, and finding its reply. */
-  private static final double KEY_NANOS = 16;
-
-  /** A striped key needs no sort, and its owner reads an array in place of a hash table. */
-  private static final double STRIPED_KEY_NANOS = 10;
+  private static final double KEY_NANOS = 14;
 
   private static final double MAX_POOL_FRACTION = 1.0 / 6;
 
@@ -73,11 +70,8 @@ public record LookupCost(Work fixedWork, Work streamWork, double poolBytes) {
     RowSize replies = new RowSize(rowCount, 1, replyBits, 0, 0);
 
     double transferNanos = CpuCosts.getTransferNanos(requests) + CpuCosts.getTransferNanos(replies);
-    // A pending row is packed and unpacked like a sent one, but its bytes cross no socket.
-    double senderNanos =
-        rowCount * (stripeDomains.isEmpty() ? KEY_NANOS : STRIPED_KEY_NANOS)
-            + CpuCosts.getTransferNanos(rows.pending)
-            + CpuCosts.getCopyNanos(rows.pending);
+    // The pending rows exceed the processor's cache, so holding a row costs as much as sending it.
+    double senderNanos = rowCount * KEY_NANOS + 2 * CpuCosts.getTransferNanos(rows.pending);
     double roundNanos = senders.taskCount() * workerRequestCount * CpuCosts.MESSAGE_NANOS;
     Work roundWork = senders.getCpuWork(roundNanos).add(owners.getCpuWork(roundNanos));
     double linkSeconds =

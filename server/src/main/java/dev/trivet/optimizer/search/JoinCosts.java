@@ -106,7 +106,8 @@ final class JoinCosts {
           filterScan(model, passFraction, probe, build.size().rowCount() * tableBytes / totalBytes)
               .combine(buildCost)
               .addStage(probeWork.apply(passFraction), 0);
-    } else if (locality == Locality.PER_TASK) {
+    } else if (locality == Locality.PER_TASK
+        && (totalBytes >= MIN_GLOBAL_FILTER_TABLE_BYTES || problem.type().tracksRightMatches())) {
       RangeFilter range =
           RangeFilter.chooseFilter(
               context, problem, problem.findFilterKeys(probe.sourceIds()), probe.size().rowCount());
@@ -211,8 +212,6 @@ final class JoinCosts {
         || problem.matchFraction() > MAX_GLOBAL_FILTER_MATCH_FRACTION
         || problem.type().keepsUnmatchedLeft()
         || build.size().rowCount() > context.model().getMaxFilterKeyCount()
-        || (build.size().getTableBytes() < MIN_GLOBAL_FILTER_TABLE_BYTES
-            && !problem.type().tracksRightMatches())
         || probe.cost().streamWork().sendSeconds() == 0) {
       return false;
     }
