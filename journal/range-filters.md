@@ -12,7 +12,8 @@ sales to match half of their range. Identifiers that rise with a date make the r
 |---|---|
 | **Send each lane's minimum and maximum** | Built. It is one comparison pair for each build row, and two values for each lane. |
 | OR the tasks' bitmaps of a dense key | Not built. By arithmetic q08 would send 1 GB in place of about 2.4 GB, with one more exchange. |
-| A first pass over the probe side, whose range filters the build side | Not built, since it reads the key twice. The search may swap the sides instead (d06). q06 and d01 still build on all baskets. |
+| A first pass over the probe side, whose range filters the build side | Not built, since it reads the key twice. The search may swap the sides instead (d06).  |
+| **The range of the probe scan's page indexes** | Built for joins per bucket, where it needs no message: keyed q06, d01 and d20. By arithmetic q06 reads a third of its baskets. Its time was not measured. |
 
 The estimator propagates ranges through the join graph on the samples: a fiscal quarter bounds `sale_date`, and the sample
 rows of those dates bound `basket_id`.

@@ -1,5 +1,7 @@
 # Remote lookups
 
+This is the first design, with rounds. [streamed-lookups.md](streamed-lookups.md) replaced its windows.
+
 ## Problem
 
 On `siltmark-240`, q02, q07 and q11 sent 4.4 to 5.7 GB in 570,000 to 750,000 messages. Each repartitions its sales rows twice,

@@ -19,6 +19,9 @@ final class ThresholdFilter implements ScanFilter {
   /** After this many accepted pages in a row, only one page in as many is tested by arithmetic. */
   private static final int PAGE_TEST_INTERVAL = 16;
 
+  /** If more rows pass, copying them costs more than the others would. */
+  private static final double MAX_PASS_FRACTION = 0.8;
+
   private final TopThreshold threshold;
   private final Expression bound;
   private final List<Column> columns;
@@ -85,7 +88,14 @@ final class ThresholdFilter implements ScanFilter {
         flags[row] |= (byte) (nulls[row] ? 1 : 0);
       }
     }
-    return selector.selectRows(rowCount, selection);
+    int count = selector.selectRows(rowCount, selection);
+    if (count <= MAX_PASS_FRACTION * rowCount || count == rowCount) {
+      return count;
+    }
+    for (int row = 0; row < rowCount; row++) {
+      selection[row] = row;
+    }
+    return rowCount;
   }
 
   @Override
