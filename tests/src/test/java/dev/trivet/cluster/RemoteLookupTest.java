@@ -132,6 +132,26 @@ class RemoteLookupTest {
         " in stripes");
   }
 
+  /** Each worker's 16 MB of pending rows exceed its 12 MB of exchange buffers. */
+  @Test
+  void sendsRequestsWhenThePendingRowsExhaustTheirMemory() throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(
+          """
+          CREATE TABLE documents AS SELECT i * 7919 % 21000 AS item_id, repeat(md5(i::TEXT), 64) AS body
+          FROM generate_series(0, 31999) i DISTRIBUTED RANDOMLY
+          """);
+    }
+    String sql =
+        "SELECT count(*), sum(ascii(substr(body, cost + 1, 1))) FROM documents JOIN items ON id = item_id";
+    String settings = REMOTE + "SET trivet.query_memory_bytes = 2000000";
+
+    assertThat(selectSortedRows(settings, "EXPLAIN " + sql))
+        .anyMatch(line -> line.contains("Remote lookup by item_id"));
+    assertThat(selectSortedRows(settings, sql)).isEqualTo(selectSortedRows(REPARTITION, sql));
+    assertThat(measureSentBytes(settings, sql)).isLessThan(1_000_000);
+  }
+
   private static String useRandomTables(String sql) {
     return sql.replaceAll(" (items|prices)\\b", " random_$1");
   }
