@@ -30,6 +30,12 @@ class RemoteLookupTest {
           + "SET trivet.link_rate_factor = 0.001;";
   private static final String REMOTE_IN_RANGES =
       REMOTE + "SET trivet.forced_optimizations = 'remote_lookups, checkpoints';";
+
+  /** No lookup is planned for a table that is expected to spill. */
+  private static final String UNPLANNED_SPILL =
+      "SET trivet.query_memory_bytes = 30000;"
+          + "SET trivet.row_count_factors = 'items = 0.01, random_items = 0.01';";
+
   private static final String TWO_LOOKUPS =
       """
       SELECT count(*), sum(f.wide % 1000 * i.cost + p.price), max(i.color) FROM facts f
@@ -47,7 +53,7 @@ class RemoteLookupTest {
           CREATE TABLE facts AS
           SELECT i / 5 AS basket, nullif(i * 7919 % 21000, 7) AS item_id, i * 31 % 101 AS store, i / 600 AS week,
                  CASE WHEN i % 100 = 0 THEN i % 20000 WHEN i % 100 > 5 THEN 42 END AS hot_id,
-                 i::BIGINT * 6364136223846 AS wide, CASE WHEN i % 9 > 0 THEN md5(i::TEXT) END AS note
+                 i::BIGINT * 6364136223846 AS wide, CASE WHEN i % 9 > 0 THEN repeat(md5(i::TEXT), 2) END AS note
           FROM generate_series(0, 119999) i DISTRIBUTED BY (basket);
           CREATE TABLE items AS
           SELECT i AS id, nullif(i % 97, 3) AS cost, 'color ' || i % 7 AS color, i::BIGINT * -99194853094755 AS wide,
@@ -166,6 +172,8 @@ class RemoteLookupTest {
             REMOTE,
             REMOTE + "SET trivet.batch_row_count = 50",
             REMOTE + "SET trivet.query_memory_bytes = 30000",
+            REMOTE + UNPLANNED_SPILL,
+            REMOTE_IN_RANGES + UNPLANNED_SPILL,
             REMOTE_IN_RANGES,
             REMOTE_IN_RANGES + "SET trivet.query_memory_bytes = 30000")) {
       assertThat(selectSortedRows(settings, sql)).as(settings).isEqualTo(expected);

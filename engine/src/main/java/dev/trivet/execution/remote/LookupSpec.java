@@ -80,7 +80,7 @@ public final class LookupSpec {
     }
     this.planned = planned;
     routing = (Routing.Lookup) ((Exchange) planned.left()).routing();
-    Join join = deriveJoin(planned.left(), List.of(), domains);
+    Join join = deriveJoin(planned.left(), /* isOwner= */ false, domains);
     List<Column> columns = join.left().outputs();
     List<Field> fields = domains.deriveFields(join.left());
     joinSpec = new JoinSpec(join, fields, domains.deriveFields(join.right()));
@@ -103,7 +103,7 @@ public final class LookupSpec {
     taggedProbe =
         appendColumn(
             planned.left(), ORIGIN_TASK, Domain.ofRange(false, 0, Character.MAX_VALUE), domains);
-    ownerJoin = deriveJoin(taggedProbe, List.of(ORIGIN_TASK), domains);
+    ownerJoin = deriveJoin(taggedProbe, /* isOwner= */ true, domains);
   }
 
   /** Returns whether the two columns of a key have the same bits in each row of a join. */
@@ -192,7 +192,8 @@ public final class LookupSpec {
   }
 
   /** The result reads an inner join's build keys from {@code probe}, so that no reply has them. */
-  private Join deriveJoin(PlanNode probe, List<Column> extraOutputs, Domains domains) {
+  private Join deriveJoin(PlanNode probe, boolean isOwner, Domains domains) {
+    List<Column> extraOutputs = isOwner ? List.of(ORIGIN_TASK) : List.of();
     Map<Column, Column> probeKeys = new HashMap<>();
     for (JoinKey key : planned.keys()) {
       if (canReplaceBuildKey(planned.type(), key.left(), key.right())) {
@@ -203,7 +204,9 @@ public final class LookupSpec {
     return new Join(
         planned.id(),
         planned.type(),
-        isStriped() ? appendColumn(probe, LOCAL_KEY.left(), keyDomain, domains) : probe,
+        isStriped()
+            ? appendColumn(probe, LOCAL_KEY.left(), keyDomain.withNullable(isOwner), domains)
+            : probe,
         isStriped()
             ? appendColumn(
                 planned.right(), LOCAL_KEY.right(), keyDomain.withNullable(true), domains)
