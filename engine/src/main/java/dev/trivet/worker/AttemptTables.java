@@ -51,6 +51,7 @@ record AttemptTables(
             createReadAhead(),
             new ScanCounters(),
             diskLag);
+    pages.startReads();
     try (BatchReader reader = pages.openReaders(List.of(filters)).getFirst()) {
       while (reader.read() != null) {}
     }

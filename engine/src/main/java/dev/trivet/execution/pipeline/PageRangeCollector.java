@@ -31,13 +31,10 @@ final class PageRangeCollector implements ScanFilter {
         Futures.await(scope.find(level).getFilter(target.id()));
       }
     }
-    ScanPipeline pipeline = new ScanPipeline(executor, scan, scope);
-    pipeline.discard();
-    List<ScanFilter> filters = pipeline.createFilters();
+    List<Column> columns = scan.columns().stream().map(ScanColumn::column).toList();
+    List<ScanFilter> filters = ScanPipeline.createFilters(executor.analysis, scan, columns, scope);
     filters.removeIf(PendingKeyFilter.class::isInstance);
-    var collector =
-        new PageRangeCollector(
-            key.findIndex(scan.columns().stream().map(ScanColumn::column).toList()));
+    var collector = new PageRangeCollector(key.findIndex(columns));
     filters.add(collector);
     executor.inputs.getTables().visitPages(scan, scope.buckets, filters);
     return new Batch(

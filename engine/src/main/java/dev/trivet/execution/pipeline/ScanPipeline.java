@@ -165,10 +165,17 @@ final class ScanPipeline implements Pipeline {
   }
 
   List<ScanFilter> createFilters() {
+    return createFilters(executor.analysis, scan, columns, scope);
+  }
+
+  /** Returns one lane's filters of {@code scan}, which reads {@code columns}. */
+  static List<ScanFilter> createFilters(
+      FragmentAnalysis analysis, Scan scan, List<Column> columns, Scope scope) {
     List<ScanFilter> filters = new ArrayList<>(PredicateFilter.split(scan.filter(), columns));
-    executor.analysis.createThresholdFilter(scan, columns).ifPresent(filters::add);
+    analysis.createThresholdFilter(scan, columns).ifPresent(filters::add);
     for (RuntimeFilter.Target target : scan.runtimeFilters()) {
-      CompletableFuture<Optional<KeyFilter>> filter = getFilter(target);
+      CompletableFuture<Optional<KeyFilter>> filter =
+          scope.find(analysis.getFilterLevel(target.id())).getFilter(target.id());
       int[] indexes = Column.findIndexes(target.columns(), columns);
       if (!filter.isDone()) {
         filters.add(new PendingKeyFilter(filter, target, indexes));
