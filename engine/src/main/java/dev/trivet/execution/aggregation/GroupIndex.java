@@ -4,6 +4,7 @@ import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.HeapFootprint;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 
 /**
  * A map from tags to dense group numbers. A tag is a whole packed key or a hash of one.
@@ -67,14 +68,27 @@ final class GroupIndex {
 
   /** Changes to an array if that suits {@code capacity} groups, unless it is partitioned. */
   void grow(int capacity) {
-    long sparseLength = Math.clamp(32L * capacity, 1 << MIN_DIRECT_BITS, MAX_SPARSE_LENGTH);
-    if (tables.length == 1
-        && areTagsUnique
-        && 1L << tagBits <= Math.max(sparseLength, 8L * capacity)) {
-      directSlots = new int[1 << tagBits];
-      tables[0].forEachEntry((tag, group) -> directSlots[(int) tag] = group + 1);
-      tables = new SlotTable[0];
+    if (canUseArray(Math.max(1 << MIN_DIRECT_BITS, 8L * capacity))) {
+      convertToArray();
     }
+  }
+
+  /** Like {@link #grow} for a sparser array, if {@code memoryReserver} accepts its bytes. */
+  void trySparseArray(int capacity, LongPredicate memoryReserver) {
+    if (canUseArray(Math.min(32L * capacity, MAX_SPARSE_LENGTH))
+        && memoryReserver.test(HeapFootprint.getArrayBytes(1L << tagBits, Integer.BYTES))) {
+      convertToArray();
+    }
+  }
+
+  private boolean canUseArray(long maxLength) {
+    return tables.length == 1 && areTagsUnique && 1L << tagBits <= maxLength;
+  }
+
+  private void convertToArray() {
+    directSlots = new int[1 << tagBits];
+    tables[0].forEachEntry((tag, group) -> directSlots[(int) tag] = group + 1);
+    tables = new SlotTable[0];
   }
 
   /** Distributes the only hash table over {@link #PARTITION_COUNT} tables. */

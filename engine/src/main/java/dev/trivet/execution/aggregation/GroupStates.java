@@ -239,6 +239,10 @@ final class GroupStates implements AutoCloseable {
     for (Aggregator aggregator : aggregators) {
       aggregator.grow(capacity);
     }
+    // The next doubling asks for twice the retained bytes, and the array must not make it spill.
+    table.trySparseArray(
+        capacity,
+        bytes -> memory.tryResize(Math.max(memory.getBytes(), 2 * (getRetainedBytes() + bytes))));
     if (getRetainedBytes() > memory.getBytes()) {
       memory.resize(getRetainedBytes());
     }

@@ -18,6 +18,7 @@ import dev.trivet.columnar.RowUnpacker;
 import dev.trivet.columnar.Vector;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,10 @@ public final class GroupTable {
   /** Returns whether equal tags imply equal keys. */
   boolean hasExactTags() {
     return isKeyTag;
+  }
+
+  void trySparseArray(int capacity, LongPredicate memoryReserver) {
+    index.trySparseArray(capacity, memoryReserver);
   }
 
   boolean isPartitioned() {
