@@ -109,3 +109,5 @@ leaves six. This was not timed alone; sums and counts had been 34% of that query
 A 38-digit key is a byte string, so it is hashed, verified and exchanged as one: 14 CPU-seconds for 30M rows,
 where DuckDB, with 128-bit integers, needs 1.7. Faster arithmetic and copying took it only from 16. The
 next step is to give such a field two words in `RowLayout`.
+
+Large inputs now take another path first: see [radix-partitions.md](radix-partitions.md).
