@@ -1,6 +1,6 @@
 # Lookups that wait by owner
 
-All figures are from a loaded machine, unless they are from 240 workers. **The new design was not run on 240 workers.**
+All figures are from a loaded machine. **The random layout was not run on 240 workers with the new design.**
 
 ## Problem
 
@@ -41,6 +41,17 @@ q02 in the random layout with three forced lookups, on 24 workers with `siltmark
 | Rounds | 253 | 4.09 | 3.55 |
 | By owner, with [early projections](early-projections.md) | 205 | Not kept | Not kept |
 | And [stripes](striped-keys.md) | 176 | 3.25 | 1.56 |
+
+On `siltmark-240`, keyed, one run each of `c605fa46` and `7835bdfe`. The later one also has smaller hash tables.
+
+| Query | MB of its lookups | CPU seconds of the lookups | Of their joins |
+|---|---|---|---|
+| q02 | 1,980, 1,539 | 36.1, 19.1 | 32.5, 16.5 |
+| q07 | 1,510, 1,424 | 32.2, 19.0 | 33.3, 18.5 |
+| q11 | 2,900, 2,800 | 41.6, 32.6 | 45.8, 34.4 |
+
+q11 gained no bytes because its batch code had begun to pack into words, and no longer seemed wide enough to fetch after the sort.
+The least saving for that is now 8 bits, not 24. That change and the number of early requests below were not run on 240 workers.
 
 ## Top-N thresholds
 

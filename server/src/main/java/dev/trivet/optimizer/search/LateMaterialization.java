@@ -45,7 +45,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LateMaterialization {
   private static final long MAX_LIMIT = 20_000;
-  private static final double MIN_SAVED_BITS = 24;
+
+  /** A packed code is little wider than its key, but a lookup's reply never has the key. */
+  private static final double MIN_SAVED_BITS = 8;
+
   private static final double MIN_ROWS_PER_CANDIDATE = 10;
 
   private final Estimator estimator;
