@@ -21,7 +21,8 @@ class MemoryPreemptionTest extends ClusterFixture {
 
   /** Builds a hash table of most of a worker's memory, and then probes it for hours. */
   private static final String ENDLESS_QUERY =
-      "SELECT count(*) FROM texts a JOIN texts b ON a.id % 64 = b.id % 64, generate_series(1, 100000) n "
+      "SET trivet.disabled_optimizations = join_indexes; "
+          + "SELECT count(*) FROM texts a JOIN texts b ON a.id % 64 = b.id % 64, generate_series(1, 100000) n "
           + "WHERE a.body || n < b.body";
 
   @Test

@@ -29,6 +29,15 @@ final class StatementLimitTest {
           "(SELECT a.k FROM t a LEFT JOIN ".repeat(8) + "t" + " b ON a.k = 1 / b.k)".repeat(8);
       assertThat(
               SqlFile.execute(connection, "SELECT count(*) FROM " + nestedJoins + " s").getFirst())
+          .isEqualTo("ERROR 22012: division by zero");
+      StringBuilder largeJoin = new StringBuilder("WITH c0 AS (SELECT k FROM t)");
+      for (int depth = 0; depth < 8; depth++) {
+        largeJoin.append(
+            ", c%d AS (SELECT k FROM c%d UNION SELECT k FROM c%d)"
+                .formatted(depth + 1, depth, depth));
+      }
+      largeJoin.append(" SELECT count(b.k) FROM t a LEFT JOIN c8 b ON a.k = 1 / b.k");
+      assertThat(SqlFile.execute(connection, largeJoin.toString()).getFirst())
           .contains("ERROR 54001", "division by zero", "beyond the limit");
       assertThat(
               SqlFile.execute(connection, "CREATE USER " + "u".repeat(64) + " PASSWORD 'secret'")

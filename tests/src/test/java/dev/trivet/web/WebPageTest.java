@@ -119,6 +119,8 @@ class WebPageTest {
     SqlClient client = connectTo(0);
     client.execute(
         "CREATE TABLE notes AS SELECT i AS id, md5(i::text) AS note FROM generate_series(1, 100000) i");
+    // Otherwise the query would restart without the degraded worker.
+    client.execute("SET trivet.node_shares = uniform");
     cluster.setRates("worker-1", null, 100_000L);
     try {
       client.execute("SELECT 'slowed', count(*) FROM notes a JOIN notes b ON a.note = b.note");
