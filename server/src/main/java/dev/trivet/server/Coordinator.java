@@ -93,6 +93,7 @@ public final class Coordinator implements AutoCloseable {
             node,
             catalog,
             membership,
+            lease,
             transactions,
             options.workerCount(),
             () ->

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.CommitRecorder;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
@@ -140,6 +141,27 @@ class RackTest extends LoadFixture {
     startLabeledCluster(InProcessOptions.ofWorkers(6));
     assertThat(recordHistory(Set.of("worker-0", "worker-3"))).isFalse();
     assertThat(recordHistory(Set.of("worker-0", "worker-4"))).isTrue();
+  }
+
+  /** Successors in the other rack would wait for neither of the two remaining workers. */
+  @Test
+  void workerThatHadSubstitutesRestoresNoLease() {
+    startClusterWithTable(
+        InProcessOptions.ofWorkers(4)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES));
+    IntStream.range(0, 4).forEach(index -> restartInRack("worker-" + index, "rack-" + index / 2));
+    waitUntil("the placement has racks", () -> getPlacement().usesRacks());
+    cluster.killNode("worker-0");
+    waitUntil("worker-0 is replaced", () -> getPlacement().replacedNodeIds().contains("worker-0"));
+    List.of(getFollowerIds().getLast(), "worker-2", "worker-3").forEach(cluster::killNode);
+
+    restartNode("worker-0");
+
+    assertFails(SqlState.CANNOT_CONNECT_NOW, "no lease", () -> createTable(COORDINATOR, "u"));
+    restartNode("worker-2");
+    createTable(COORDINATOR, "u");
+    waitUntil("worker-0 is used", () -> !getPlacement().replacedNodeIds().contains("worker-0"));
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.maintenance.Collector.Activity;
 import dev.trivet.coordinator.maintenance.Collector.GetActivity;
 import dev.trivet.coordinator.maintenance.RestoreDetector.WorkerVerdict;
+import dev.trivet.coordinator.membership.CoordinatorLease;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.DomainSeparation;
@@ -47,6 +48,7 @@ public final class Maintenance implements AutoCloseable {
   private final Node node;
   private final RaftCatalog catalog;
   private final Membership membership;
+  private final CoordinatorLease lease;
 
   private final LastReplicaMaps lastReplicaMaps;
   private final int workerCount;
@@ -69,12 +71,14 @@ public final class Maintenance implements AutoCloseable {
       Node node,
       RaftCatalog catalog,
       Membership membership,
+      CoordinatorLease lease,
       Transactions transactions,
       int workerCount,
       Supplier<User> createAdmin) {
     this.node = node;
     this.catalog = catalog;
     this.membership = membership;
+    this.lease = lease;
 
     lastReplicaMaps = transactions.getLastReplicaMaps();
     this.workerCount = workerCount;
@@ -239,7 +243,7 @@ public final class Maintenance implements AutoCloseable {
       }
       // RollbackGuard does not wait for a worker that has a substitute.
       if (isCatalogComplete && !repairer.separateDomains(placement, workers)) {
-        repairer.updatePlacement(placement, workers);
+        repairer.updatePlacement(placement, workers, lease.isHeld());
       }
       removalDistributor.confirmStoredVersions();
       Inputs inputs =

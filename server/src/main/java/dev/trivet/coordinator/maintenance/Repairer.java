@@ -132,9 +132,13 @@ final class Repairer {
   }
 
   /** Replaces the workers that have stayed away, and reinstates those that have returned. */
-  void updatePlacement(Placement placement, List<WorkerStatus> upWorkers) {
+  void updatePlacement(Placement placement, List<WorkerStatus> upWorkers, boolean hasLease) {
     Set<String> absentIds = new TreeSet<>(placement.getNodeIds());
     upWorkers.forEach(worker -> absentIds.remove(worker.getNodeId()));
+    if (!hasLease) {
+      // Successors do not wait for these workers, so their return must not restore the lease.
+      absentIds.addAll(placement.replacedNodeIds());
+    }
     absentSinceNanos.keySet().retainAll(absentIds);
     absentIds.forEach(nodeId -> absentSinceNanos.putIfAbsent(nodeId, clock.getNanoTime()));
     List<String> replacedIds =

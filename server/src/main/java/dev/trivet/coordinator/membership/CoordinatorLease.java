@@ -166,7 +166,8 @@ public final class CoordinatorLease implements AutoCloseable {
     }
   }
 
-  private boolean isHeld() {
+  /** Does not wait for grants. */
+  public boolean isHeld() {
     synchronized (this) {
       if (peerIds.isEmpty() || expiryNanos - getNanoTime.getAsLong() > 0) {
         return true;
