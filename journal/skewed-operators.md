@@ -60,7 +60,7 @@ The ranges of [sort-and-window.md](sort-and-window.md) now also cut partitions.
   Large values that differ little therefore share a range.
 - For `lag` and `ROWS` frames, copying each range's last rows to the next fails when a range is short or empty. A
   second window over only the rows near the ends has no such case.
-- Hot keys among many are filtered from a stored copy, and replaced by small numbers. With the original key, the
+- Hot keys among many are filtered from a second scan or a stored copy, and replaced by small numbers. With the original key, the
   estimator would expect millions of totals, and repartition the hot rows to join them.
 - Totals over a plain scan read the table twice and store nothing.
 

@@ -3,17 +3,56 @@ package dev.trivet.optimizer;
 import static dev.trivet.optimizer.TestPlanner.SILTMARK;
 import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.optimizer.explain.Explain;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Exchange;
+import dev.trivet.plan.Plans;
+import dev.trivet.plan.Routing;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The exchanges and runtime filters of ad hoc queries on 240 workers. */
 class ReportPlanTest {
+  private static final double MIN_LARGE_ROW_COUNT = 5e6;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noReportPartitionsManyRowsTwiceByOneColumn(boolean isKeyed) {
+    TestPlanner planner = isKeyed ? SILTMARK : SILTMARK.withRandomLayout();
+    for (int number = 1; number <= 24; number++) {
+      String name = "reports/d%02d".formatted(number);
+      OptimizedPlan plan = planFile(planner, name);
+      for (Exchange exchange : findNodes(plan, Exchange.class)) {
+        List<String> earlierKeys = new ArrayList<>();
+        Plans.findNodes(exchange.input(), Exchange.class)
+            .forEach(earlier -> earlierKeys.addAll(getLargeRepartitionKeys(plan, earlier)));
+        if (isKeyed) {
+          earlierKeys.add("basket_id");
+        }
+        assertThat(getLargeRepartitionKeys(plan, exchange))
+            .as(name)
+            .noneMatch(earlierKeys::contains);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reports/d03", "reports/d17"})
+  void lookupKeepsTheDistributionForALaterAggregate(String name) {
+    OptimizedPlan plan = planFile(SILTMARK, name);
+    assertThat(findNodes(plan, Exchange.class))
+        .anyMatch(exchange -> exchange.routing() instanceof Routing.Lookup)
+        .allMatch(exchange -> getLargeRepartitionKeys(plan, exchange).isEmpty());
+  }
+
   @Test
   void stackedAggregatesShareOneExchange() {
     OptimizedPlan plan =
@@ -66,6 +105,14 @@ class ReportPlanTest {
   void colocatedFilterDoesNotHideAFanOut() {
     OptimizedPlan plan = planFile(SILTMARK, "reports/d24");
     assertThat(plan.prediction().rowCounts().values()).allMatch(rowCount -> rowCount < 310e6);
+  }
+
+  private static List<String> getLargeRepartitionKeys(OptimizedPlan plan, Exchange exchange) {
+    return exchange.routing() instanceof Routing.Hash hash
+            && requireNonNull(plan.prediction().rowCounts().get(exchange.id()))
+                >= MIN_LARGE_ROW_COUNT
+        ? hash.keys().stream().map(Column::name).toList()
+        : List.of();
   }
 
   private static OptimizedPlan planFile(TestPlanner planner, String name) {

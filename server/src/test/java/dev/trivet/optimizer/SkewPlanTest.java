@@ -7,10 +7,12 @@ import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.RankFilter;
+import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.Plans;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rows of a hot key are combined or dropped before they can pile up on one lane. */
@@ -41,6 +43,39 @@ class SkewPlanTest {
     assertThat(plan.plan().fragments()).hasSize(1);
     assertThat(findNodes(plan, Exchange.class))
         .noneMatch(exchange -> Plans.findNodes(exchange, Aggregate.class).isEmpty());
+  }
+
+  @Test
+  void attributesOfAFrequentlyReferencedRowAreHot() {
+    OptimizedPlan plan =
+        KEYED.plan(
+            """
+            SELECT max(total - basket_id) FROM (
+              SELECT basket_id, count(*) OVER (PARTITION BY postcode, home_store_id) AS total
+              FROM baskets JOIN customers USING (customer_id)) t
+            """);
+    assertThat(findNodes(plan, Window.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"baskets, 2", "baskets JOIN stores USING (store_id), 3"})
+  void estimatesHotPartitionsAndStoresNoPlainScan(String input, int expectedFragmentCount) {
+    OptimizedPlan plan =
+        KEYED.plan(
+            """
+            SELECT max(previous) FROM (
+              SELECT lag(basket_date) OVER (PARTITION BY customer_id ORDER BY basket_date) AS previous
+              FROM %s) t
+            """
+                .formatted(input));
+    assertThat(plan.plan().fragments()).hasSize(expectedFragmentCount);
+    // customer_id is NULL in a quarter of 32M rows.
+    assertThat(findNodes(plan, Exchange.class))
+        .filteredOn(exchange -> exchange.routing().toString().contains("sort_range"))
+        .singleElement()
+        .satisfies(
+            exchange ->
+                assertThat(plan.prediction().rowCounts().get(exchange.id())).isBetween(7e6, 10e6));
   }
 
   @Test

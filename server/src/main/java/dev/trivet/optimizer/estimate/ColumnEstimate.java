@@ -57,9 +57,21 @@ public record ColumnEstimate(
   /**
    * A scan's column. The columns of that scan and of {@code determinedScans}, which it is joined to
    * by their unique keys, have at most {@code rowCount} distinct combinations.
+   *
+   * @param hotRowFraction the part of the relation's rows that have one row of the scan, because a
+   *     frequent foreign key references it
    */
   public record Origin(
-      ScanEstimator scan, Column column, double rowCount, Set<ScanEstimator> determinedScans) {}
+      ScanEstimator scan,
+      Column column,
+      double rowCount,
+      Set<ScanEstimator> determinedScans,
+      double hotRowFraction) {
+    boolean determinesColumn(ColumnEstimate other) {
+      return other.origin != null
+          && (other.origin.scan == scan || determinedScans.contains(other.origin.scan));
+    }
+  }
 
   /** Returns the estimate of a computed column. */
   static ColumnEstimate ofDistinctCount(double distinctCount) {
@@ -112,7 +124,11 @@ public record ColumnEstimate(
         origin == null
             ? null
             : new Origin(
-                origin.scan, origin.column, origin.rowCount * factor, origin.determinedScans));
+                origin.scan,
+                origin.column,
+                origin.rowCount * factor,
+                origin.determinedScans,
+                origin.hotRowFraction));
   }
 
   ColumnEstimate withNullFraction(double fraction) {
@@ -212,6 +228,15 @@ public record ColumnEstimate(
   ColumnEstimate withDeterminedScans(Set<ScanEstimator> scans) {
     return origin == null
         ? this
-        : withOrigin(new Origin(origin.scan, origin.column, origin.rowCount, scans));
+        : withOrigin(
+            new Origin(origin.scan, origin.column, origin.rowCount, scans, origin.hotRowFraction));
+  }
+
+  ColumnEstimate withHotRowFraction(double fraction) {
+    return origin == null
+        ? this
+        : withOrigin(
+            new Origin(
+                origin.scan, origin.column, origin.rowCount, origin.determinedScans, fraction));
   }
 }

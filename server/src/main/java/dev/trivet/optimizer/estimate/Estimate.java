@@ -127,9 +127,20 @@ public record Estimate(
    */
   public double findLargestFraction(List<Column> keys) {
     double fraction = 1;
+    Map<ScanEstimator, Double> scanFractions = new LinkedHashMap<>();
     for (Column key : keys) {
       ColumnEstimate column = getColumn(key);
-      fraction *= Math.max(column.nullFraction(), column.getLargestFraction());
+      ColumnEstimate.Origin origin = column.origin();
+      double keyFraction = Math.max(column.nullFraction(), column.getLargestFraction());
+      if (origin == null) {
+        fraction *= keyFraction;
+      } else {
+        double product = keyFraction * scanFractions.getOrDefault(origin.scan(), 1.0);
+        scanFractions.put(origin.scan(), Math.max(origin.hotRowFraction(), product));
+      }
+    }
+    for (double scanFraction : scanFractions.values()) {
+      fraction *= scanFraction;
     }
     return Math.max(fraction, 1 / Math.min(rowCount, countKeyCombinations(keys)));
   }

@@ -30,7 +30,7 @@ final class GroupEstimator {
     double keySpaceSize = 1;
     Map<Column, ColumnEstimate> columns = new HashMap<>();
     for (Column key : aggregate.keys()) {
-      columns.put(key, input.getColumn(key).withoutFrequentValues());
+      columns.put(key, describeKey(input, key, aggregate.keys(), groupCount));
       keySpaceSize *= input.getColumn(key).keySpaceSize();
     }
     for (AggregateCall call : aggregate.calls()) {
@@ -48,6 +48,22 @@ final class GroupEstimator {
         groupCount,
         Math.max(groupCount, Math.min(keySpaceSize, input.unfilteredRowCount())),
         columns);
+  }
+
+  /**
+   * A hot row of the scan of {@code key} has at most one group for each value of the other keys.
+   */
+  private static ColumnEstimate describeKey(
+      Estimate input, Column key, List<Column> keys, double groupCount) {
+    ColumnEstimate column = input.getColumn(key).withoutFrequentValues();
+    ColumnEstimate.Origin origin = column.origin();
+    if (origin == null || origin.hotRowFraction() == 0) {
+      return column;
+    }
+    List<Column> otherKeys =
+        keys.stream().filter(other -> !origin.determinesColumn(input.getColumn(other))).toList();
+    return column.withHotRowFraction(
+        Math.min(origin.hotRowFraction(), input.countKeyCombinations(otherKeys) / groupCount));
   }
 
   static Estimate estimateWindow(Window window, Estimate input) {

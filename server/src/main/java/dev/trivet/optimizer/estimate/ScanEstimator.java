@@ -296,7 +296,7 @@ public final class ScanEstimator {
         range,
         stored.averageLength(),
         keepsAllValues ? stored.frequentValues() : List.of(),
-        new ColumnEstimate.Origin(this, column, rowCount, Set.of()));
+        new ColumnEstimate.Origin(this, column, rowCount, Set.of(), 0));
   }
 
   private static double countListedValues(List<Expression> ownConjuncts) {

@@ -27,6 +27,7 @@ final class Selectivity {
   private static final double MIN_RANGE_SELECTIVITY = 0.05;
   private static final int INTEGRATION_STEP_COUNT = 16;
   private static final double PATTERN_SELECTIVITY = 0.1;
+  private static final double MIN_CASE_ARM_FRACTION = 0.1;
   private static final double UNKNOWN_SELECTIVITY = 0.5;
 
   /**
@@ -105,17 +106,26 @@ final class Selectivity {
           ColumnEstimate.mergeAlternatives(
                   coalesce.arguments().stream().map(this::describe).toList())
               .withNullFraction(0);
-      case Case choice ->
-          ColumnEstimate.ofDistinctCount(
-              describe(choice.otherwise()).distinctCount()
-                  + choice.results().stream()
-                      .mapToDouble(result -> describe(result).distinctCount())
-                      .sum());
+      case Case choice -> describeCase(choice);
       default ->
           expression.type().equals(DataType.BOOLEAN)
               ? ColumnEstimate.ofDistinctCount(2)
               : describeFunction(expression);
     };
+  }
+
+  private ColumnEstimate describeCase(Case choice) {
+    double resultCount =
+        choice.results().stream().mapToDouble(result -> describe(result).distinctCount()).sum();
+    return choice.otherwise() instanceof Constant constant && constant.isNull()
+        ? ColumnEstimate.ofDistinctCount(resultCount)
+            .withNullFraction(
+                Math.clamp(
+                    1 - estimate(new Or(choice.conditions())),
+                    MIN_CASE_ARM_FRACTION,
+                    1 - MIN_CASE_ARM_FRACTION))
+        : ColumnEstimate.ofDistinctCount(
+            resultCount + describe(choice.otherwise()).distinctCount());
   }
 
   /** A function has at most as many values as its arguments have combinations. */
@@ -190,6 +200,13 @@ final class Selectivity {
   }
 
   private double estimateEquality(Call call) {
+    if (call.arguments().getFirst() instanceof Column column) {
+      for (ColumnEstimate.FrequentValue frequent : describe(column).frequentValues()) {
+        if (frequent.value().equals(call.arguments().getLast())) {
+          return frequent.fraction();
+        }
+      }
+    }
     return 1
         / Math.max(
             describe(call.arguments().getFirst()).keySpaceSize(),

@@ -108,6 +108,7 @@ final class UniqueKeyJoins {
    * column that equals a unique key gets that key's origin.
    */
   void recordDependencies(Map<Column, ColumnEstimate> columns) {
+    double[] hotRowFractions = estimateHotRowFractions(columns);
     for (int index = 0; index < graph.inputs().size(); index++) {
       if (graph.inputs().get(index).node() instanceof Scan scan) {
         Set<ScanEstimator> determined =
@@ -117,10 +118,12 @@ final class UniqueKeyJoins {
                 .filter(Scan.class::isInstance)
                 .map(node -> estimator.getScanEstimator((Scan) node))
                 .collect(Collectors.toSet());
-
+        double hotRowFraction = hotRowFractions[index];
         for (Column column : scan.outputs()) {
           columns.computeIfPresent(
-              column, (_, estimate) -> estimate.withDeterminedScans(determined));
+              column,
+              (_, estimate) ->
+                  estimate.withDeterminedScans(determined).withHotRowFraction(hotRowFraction));
         }
       }
     }
@@ -141,6 +144,40 @@ final class UniqueKeyJoins {
     }
   }
 
+  /** Returns, for each input, the part of the join's rows that its most referenced row has. */
+  private double[] estimateHotRowFractions(Map<Column, ColumnEstimate> columns) {
+    double[] fractions = new double[graph.inputs().size()];
+    for (Lookup lookup : lookups) {
+      if (lookup.key.size() == 1) {
+        double fraction = estimateHotKeyFraction(lookup, columns);
+        for (long rest = findDeterminedInputs(lookup.inputMask, graph.getFullMask());
+            rest != 0;
+            rest &= rest - 1) {
+          int index = Long.numberOfTrailingZeros(rest);
+          fractions[index] = Math.max(fractions[index], fraction);
+        }
+      }
+    }
+    return fractions;
+  }
+
+  /** Returns the largest fraction of one value among the columns that reference {@code lookup}. */
+  private double estimateHotKeyFraction(Lookup lookup, Map<Column, ColumnEstimate> columns) {
+    double fraction = 0;
+    for (long rest = lookup.sourceMasks.getFirst(); rest != 0; rest &= rest - 1) {
+      for (Predicates.Equality key : findKeys(lookup.inputMask, Long.lowestOneBit(rest))) {
+        ColumnEstimate reference =
+            key.right() instanceof Column column ? columns.get(column) : null;
+        if (key.left().equals(lookup.key.getFirst())
+            && reference != null
+            && !reference.frequentValues().isEmpty()) {
+          fraction = Math.max(fraction, reference.frequentValues().getFirst().fraction());
+        }
+      }
+    }
+    return fraction;
+  }
+
   /**
    * Returns {@code sourceMask} and the inputs of {@code mask} that a chain of unique keys leads to
    * from it.
@@ -154,17 +191,22 @@ final class UniqueKeyJoins {
   }
 
   private long findSources(long inputMask, Column column) {
-    JoinGraph.DependentJoin join = graph.findDependentJoin(inputMask);
     long sources = 0;
     for (long rest = graph.getFullMask() & ~inputMask; rest != 0; rest &= rest - 1) {
       long other = Long.lowestOneBit(rest);
-      List<Predicates.Equality> keys =
-          join == null
-              ? graph.findInnerKeys(inputMask, other)
-              : JoinGraph.findKeys(join.conditions(), inputMask, other);
-      sources |= keys.stream().anyMatch(key -> key.left().equals(column)) ? other : 0;
+      sources |=
+          findKeys(inputMask, other).stream().anyMatch(key -> key.left().equals(column))
+              ? other
+              : 0;
     }
     return sources;
+  }
+
+  private List<Predicates.Equality> findKeys(long inputMask, long otherMask) {
+    JoinGraph.DependentJoin join = graph.findDependentJoin(inputMask);
+    return join == null
+        ? graph.findInnerKeys(inputMask, otherMask)
+        : JoinGraph.findKeys(join.conditions(), inputMask, otherMask);
   }
 
   private static List<List<Column>> findUniqueKeys(PlanNode node, Estimator estimator) {

@@ -21,11 +21,11 @@ import java.util.Map;
 import java.util.Set;
 
 /** Moves each conjunct as close to the scans as it can go. Every node keeps its outputs. */
-final class PredicatePushdown {
+public final class PredicatePushdown {
   private PredicatePushdown() {}
 
   /** Returns a plan for the rows of {@code node} that satisfy {@code predicates}. */
-  static PlanNode push(PlanNode node, List<Expression> predicates) {
+  public static PlanNode push(PlanNode node, List<Expression> predicates) {
     TimeSlice.checkpoint();
     List<Expression> conjuncts = Predicates.normalize(predicates);
     if (conjuncts.stream().anyMatch(Predicates::isNeverTrue)) {

@@ -7,6 +7,8 @@ import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.PredicatePushdown;
+import dev.trivet.optimizer.rewrite.SharedInputs;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
@@ -77,8 +79,8 @@ public final class SkewRewriter {
         || Plans.findNodes(window, PlanNode.class).size() > MAX_INPUT_NODE_COUNT) {
       return null;
     }
-    if (window.calls().stream().allMatch(call -> isTotal(call, window))
-        && detector.hasFewPartitions(window.input(), window.partitionKeys())) {
+    boolean hasOnlyTotals = window.calls().stream().allMatch(call -> isTotal(call, window));
+    if (hasOnlyTotals && detector.hasFewPartitions(window.input(), window.partitionKeys())) {
       return spreadPartitions(window);
     }
     if (!detector.hasLargePartition(window.input(), window.partitionKeys())) {
@@ -87,7 +89,7 @@ public final class SkewRewriter {
     Map<Column, Expression> hotNumbers =
         detector.numberHotValues(window.input(), window.partitionKeys());
     if (hotNumbers == null) {
-      return null;
+      return hasOnlyTotals ? spreadPartitions(window) : null;
     }
     return hotNumbers.isEmpty()
         ? spreadPartitions(window)
@@ -113,8 +115,11 @@ public final class SkewRewriter {
             definitions.keySet().stream()
                 .<Expression>map(number -> new Call("is_null", List.of(number), DataType.BOOLEAN))
                 .toList());
-    Shared rows =
-        PlanNodes.createShared(Terms.appendColumns(window.input(), definitions), allocator);
+    PlanNode numbered = Terms.appendColumns(window.input(), definitions);
+    PlanNode rows =
+        SharedInputs.isCheapAndDeterministic(numbered)
+            ? numbered
+            : PlanNodes.createShared(numbered, allocator);
     Window cold = copyWindow(window, rows, isCold, window.partitionKeys());
     Window hot = copyWindow(window, rows, applyFunction("not", isCold), hotKeys);
     PlanNode spread = spreadPartitions(hot);
@@ -125,10 +130,15 @@ public final class SkewRewriter {
             PlanNodes.replaceInput(window, rows).outputs());
   }
 
-  private Window copyWindow(Window window, Shared rows, Expression predicate, List<Column> keys) {
-    SharedCopy copy = SharedCopy.create(rows, allocator);
+  private Window copyWindow(Window window, PlanNode rows, Expression predicate, List<Column> keys) {
+    SharedCopy copy =
+        rows instanceof Shared shared
+            ? SharedCopy.create(shared, allocator)
+            : SharedCopy.createPair(rows, allocator);
     return new Window(
-        copy.filterRows(predicate),
+        rows instanceof Shared
+            ? copy.filterRows(predicate)
+            : PredicatePushdown.push(copy.filterRows(predicate), List.of()),
         copy.renameColumns(keys),
         window.order().stream()
             .map(key -> key.withColumn(copy.renameColumn(key.column())))
