@@ -85,7 +85,7 @@ class ReplanningTest {
     assertThat(queryValue(sql)).isEqualTo(expected);
     JsonNode plan =
         JsonMapper.shared().readTree(queryValue("EXPLAIN (ANALYZE, FORMAT JSON) " + sql));
-    assertThat(plan.required("replan_count").asInt()).isPositive();
+    assertThat(plan.required("replan_count").asInt()).as("%s", plan).isPositive();
   }
 
   @ParameterizedTest
@@ -105,10 +105,11 @@ class ReplanningTest {
 
   @Test
   void groupsAHotStringKeyBeforeAJoinThatCannotReplicate() throws SQLException {
+    // A shorter key packs into fewer bits than its count, so grouping would save no bytes.
     Jdbc.execute(
         connection,
         """
-    CREATE TABLE clicks AS SELECT CASE WHEN i % 2 = 0 THEN 'home' ELSE 'p' || i END AS page FROM generate_series(1, 20000) i DISTRIBUTED RANDOMLY;
+    CREATE TABLE clicks AS SELECT repeat('/', 40) || CASE WHEN i % 2 = 0 THEN 'home' ELSE 'p' || i END AS page FROM generate_series(1, 20000) i DISTRIBUTED RANDOMLY;
     CREATE TABLE links AS SELECT DISTINCT page FROM clicks DISTRIBUTED RANDOMLY;
         SET trivet.link_rate_factor = 0.001""");
     String sql = "SELECT count(*) FROM links LEFT JOIN clicks USING (page)";
