@@ -43,6 +43,9 @@ neither had 300 statements of seed 101. `NestedFailingKeysTest` has six forms at
 seconds, since each failing operand costs a further run. Storing the input once was not built: each use of a `Shared` node holds its own copy
 of the subplan, so planning would have stayed exponential.
 
+A later independent test (by a model) ran 326 statements with failing keys in up to seven nested joins, on tables of at most seven rows.
+None had a wrong result or 54001. One exceeded a timeout of 30 s, and raised its error after 20 s when repeated, both on a loaded machine.
+
 **Options and failures.**
 
 - Letting a failed key match every row is exact, but quadratic in a column of invalid values. It serves only large plans.

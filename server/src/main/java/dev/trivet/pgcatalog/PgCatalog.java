@@ -65,6 +65,11 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
                     () -> new PrivilegeAnswers(function, source).streamRows(arguments)));
   }
 
+  @Override
+  public Optional<Integer> findOid(long relationId) {
+    return Optional.of(new ObjectListing(source).getOid(relationId));
+  }
+
   private static VirtualTable createTable(
       List<ColumnDefinition> columns, Supplier<Stream<CatalogRow>> rows) {
     return new VirtualTable(

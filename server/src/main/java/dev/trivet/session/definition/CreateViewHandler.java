@@ -39,7 +39,7 @@ public record CreateViewHandler(Statement.CreateView create) implements Definiti
     BoundQuery query = binder.bindQuery(create.query());
     ViewText text = binder.createViewText(create);
     RelationChanges changes = new RelationChanges(context, transaction);
-    Schema schema = changes.prepareCreation(qualifyName(query, context), false).orElseThrow();
+    Schema schema = changes.prepareCreation(qualifyName(text, context), false).orElseThrow();
     List<String> columnNames =
         TableDefinitions.applyColumnNames(create.view(), create.columnNames(), query);
     StoredRelation existing =
@@ -69,9 +69,9 @@ public record CreateViewHandler(Statement.CreateView create) implements Definiti
   }
 
   /** A view that reads a temporary relation is temporary too. */
-  private QualifiedName qualifyName(BoundQuery query, DefinitionContext context) {
+  private QualifiedName qualifyName(ViewText text, DefinitionContext context) {
     QualifiedName name = create.view();
-    if (query.relationIds().stream()
+    if (text.dependencyIds().values().stream()
         .flatMap(id -> context.getSnapshot().getState().findRelation(id).stream())
         .noneMatch(context.getAccess()::isSessionObject)) {
       return name;

@@ -290,7 +290,7 @@ final class ExpressionBinder {
   }
 
   private Expression bindCast(SqlExpression.TypeCast cast) {
-    Expression operand = bindTextOperand(cast.operand());
+    Expression operand = bindTextOperand(new RegclassLiterals(context).resolveOperand(cast));
     return new CatalogFunctions(context)
         .bindCast(operand, cast.type())
         .orElseGet(() -> typing.castExplicitly(operand, TypeNames.resolve(cast.type())));

@@ -7,7 +7,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one relation name in a FROM clause denotes.
+ * What one relation name in a FROM clause or a {@code regclass} literal denotes.
  *
  * @param schemaName the schema by which the text can qualify its columns
  * @param relation null for a system table

@@ -27,6 +27,11 @@ public interface VirtualTables {
     return Optional.empty();
   }
 
+  /** Returns the OID by which the system tables list {@code relationId}. */
+  default Optional<Integer> findOid(long relationId) {
+    return Optional.empty();
+  }
+
   /** {@code rows} gives constants of exactly {@code columnTypes}, and is called once per use. */
   record VirtualTable(
       List<String> columnNames,

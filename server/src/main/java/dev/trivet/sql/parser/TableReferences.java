@@ -3,6 +3,7 @@ package dev.trivet.sql.parser;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.parser.PostgresParser.ColumnNameContext;
 import dev.trivet.sql.parser.PostgresParser.QualifiedNameContext;
+import dev.trivet.sql.parser.PostgresParser.StringContext;
 import dev.trivet.sql.parser.PostgresParser.TablePrimaryContext;
 import java.util.List;
 import java.util.Locale;
@@ -47,7 +48,20 @@ public final class TableReferences {
         references.replaceName(name, replacement);
       }
     }
+    for (StringContext string : references.listNodes(StringContext.class)) {
+      Replacement replacement = replacements.get(Tokens.getPosition(string.getParent()));
+      if (replacement != null) {
+        references.replaceRegclassLiteral(string, replacement);
+      }
+    }
     return references.applyEdits();
+  }
+
+  private void replaceRegclassLiteral(StringContext string, Replacement replacement) {
+    String name = Identifiers.quoteName(replacement.schema, replacement.name);
+    editsByStartIndex.put(
+        string.getStart().getStartIndex(),
+        new Edit(string.getStop().getStopIndex() + 1, "'" + name.replace("'", "''") + "'"));
   }
 
   private void replaceName(QualifiedNameContext name, Replacement replacement) {
