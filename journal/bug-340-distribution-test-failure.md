@@ -11,7 +11,7 @@ averages of 20 to 133.
 At d3dc2215, 2,000 more runs passed under all 12 plan shapes, in 78 minutes at load averages of up to 680:
 
 ```sh
-mvn -pl tools -am test -Dtest=SqlFileTest -DsqlFile=distribution -DsqlFileRunCount=2000
+mvn -pl tests -am test -Dtest=SqlFileTest -DsqlFile=distribution -DsqlFileRunCount=2000
 ```
 
 A mismatch now prints its plan, and `./trivet test` keeps the reports of failed tests in `target/test-failures`.
