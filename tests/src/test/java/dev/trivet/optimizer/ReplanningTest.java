@@ -81,7 +81,7 @@ class ReplanningTest {
         connection,
         """
         SET trivet.strategy = materialize_all; SET trivet.link_rate_factor = 0.001;
-        SET trivet.row_count_factors = 'owners events = 0.0001'""");
+        SET trivet.row_count_factors = 'visits events = 0.0001'""");
     assertThat(queryValue(sql)).isEqualTo(expected);
     JsonNode plan =
         JsonMapper.shared().readTree(queryValue("EXPLAIN (ANALYZE, FORMAT JSON) " + sql));
