@@ -102,6 +102,8 @@ class MemoryPreemptionTest extends ClusterFixture {
                   }
                 });
       }
+      // A join evicts only the outputs of a query that it outranks, so predict a long result query.
+      reader.execute("SET trivet.link_rate_factor = 0.001");
       CompletableFuture<List<String>> rows =
           Futures.supplyAsync(() -> reader.selectRows("SELECT id, body, upper(body) FROM texts"));
       try {
