@@ -1,0 +1,34 @@
+# Bug 1140: healthy workers are degraded on a saturated host
+
+**Status.** Open. The false verdicts were not reproduced, so the cause is an inference. No release has the bug.
+
+**Symptom.** On `siltmark-240` on an overloaded host, 16 healthy workers were degraded for their disks and 2 for their links, each
+verdict for 2 to 12 s. One coordinator gave 16 verdicts within 6 ms, another gave 7, and the third none. All 12 answers were right.
+
+**A wrong guess.** Switching the throttles on cannot explain the first 16 verdicts. They came 168 s after the benchmark's start, and
+the steps up to the end of the load took at least 172 s. So the throttles were still off. The other 7 came at 177 and 182 s.
+
+**Evidence.** 24 workers and 3 coordinators ran loads and queries on 4 cores of a host with a load average of 60 to 110, mostly
+unthrottled, while their files were evicted from the page cache. A temporary log line recorded 131 comparisons of a subject. The
+coordinators often share a probe, so these are not independent.
+
+| Observation | Value |
+|---|---|
+| Comparisons whose two healthy controls differed by more than 10 times | 43 |
+| The largest such difference | 142 times |
+| Comparisons whose controls' new and previous rates were all within 30% | 3 |
+| Subjects whose probe did not finish in time | 1 |
+| The lowest ratio of a subject | 0.46 |
+| Verdicts | 0 |
+
+**Probable cause.** Two rules assume less noise than that.
+
+- `DegradationDetector` takes one ratio below 0.1 as conclusive. In one comparison a healthy disk showed 1.4 MB/s while four others
+  showed 105 to 361 MB/s. That worker was a control. As a subject it would have been degraded.
+- `RateProber.compareRates` gives a subject whose probe is late its previous rate, which is the one that made it a suspect. That
+  would explain 16 verdicts at once, half of which ended 2 s later.
+
+A control's low result also makes it the next suspect, so disk probes ran almost continuously for 40 s.
+
+**Candidate fix.** Take one comparison as conclusive only if the controls agree with each other and with their previous rates.
+Log each verdict's ratio, and repeat the load on 240 workers.
