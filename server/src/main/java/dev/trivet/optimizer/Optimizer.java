@@ -163,6 +163,12 @@ public final class Optimizer {
     private final TaskLayout layout;
     private final @Nullable Optimization speculation;
 
+    /**
+     * Whether estimates were corrected while the current fragment ran. Its committed row count then
+     * matches them, although this plan was chosen with the old ones.
+     */
+    private boolean needsSearchAtCommit;
+
     ChosenPlan(PlanSearch.Result result, TaskLayout layout, @Nullable Optimization speculation) {
       this.result = result;
       this.layout = layout;
@@ -177,9 +183,11 @@ public final class Optimizer {
       boolean isForced = settings.forces(Optimization.REPLANNING);
       List<RowCountCorrection> corrections =
           result.trace().findCorrections(state.fragmentId(), state.observations());
-      if (corrections.isEmpty() && !isForced) {
+      boolean isCommitted = state.committedIds().contains(state.fragmentId());
+      if (corrections.isEmpty() && !isForced && !(isCommitted && needsSearchAtCommit)) {
         return null;
       }
+      needsSearchAtCommit = !isCommitted;
       estimator.addCorrections(corrections);
       double seconds = result.trace().predictRemainingSeconds(state.committedIds());
       // On a busy or slow cluster, elapsed time overstates what is done.

@@ -40,6 +40,27 @@ class RevisionTest {
     assertThat(misled.replanner().revise(state)).isNull();
   }
 
+  /** Bug 1160. */
+  @Test
+  void reconsidersARejectedRevisionWhenTheFragmentCommits() {
+    OptimizedPlan plan =
+        TestPlanner.SILTMARK
+            .withSetting("strategy", "materialize_all")
+            .withSetting("row_count_factors", "sales baskets = 0.000001")
+            .plan(
+                "SELECT channel, unit_cost FROM sales JOIN lots USING (lot_id) JOIN baskets USING (basket_id)");
+    List<Observation> observations = List.of(Observation.ofCommittedOutput(100_000_000));
+    RunState almostFinished = new RunState(0, observations, 1000, 1, Set.of());
+    RunState committed = new RunState(0, observations, 0, 0, Set.of(0));
+    assertThat(plan.replanner().revise(almostFinished)).isNull();
+
+    OptimizedPlan revised = plan.replanner().revise(committed);
+
+    assertThat(revised).isNotNull();
+    assertThat(TestPlanner.findNodes(plan, Join.class).getLast().isReplicated()).isTrue();
+    assertThat(TestPlanner.findNodes(revised, Join.class).getLast().isReplicated()).isFalse();
+  }
+
   @Test
   void keepsAPlanWhoseEstimatesHold() {
     RunState state = new RunState(0, observeLots(LOT_COUNT, LOT_COUNT / 1000), 0, 0, Set.of());
