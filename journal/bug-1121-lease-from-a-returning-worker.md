@@ -2,7 +2,7 @@
 
 **Symptom.** Two racks have two workers each, and `worker-0` has substitutes. Two coordinators lose the third one and the other rack.
 When `worker-0` returns, they commit again. Successors in the other rack would serve too: they do not wait for `worker-0`, and
-`worker-1` is a single failure. A review of [bug 900](bug-900-lost-host-ends-the-lease.md) found it. No release has the bug.
+`worker-1` is a single failure. A model-labelled review of [bug 900](bug-900-lost-host-ends-the-lease.md) found it. No release has the bug.
 
 **Cause.** The lease does not count workers with substitutes among the two outside a failure domain. But maintenance needs no
 lease, so the leader ended the substitution, and the worker then counted.

@@ -23,7 +23,7 @@ The first figures equal those of the stored tables, where those were compared.
 | `lots` | 15.44, 4.42 | 12.51, 4.10 | 10.11, 4.03 | 9.24, 4.02 |
 | `store_prices`, three columns | 12.70, 1.38 | 10.13, 0.27 | 8.51, 0.27 | 8.05, 0.22 |
 
-These savings were applied by hand to the rows and bytes that each of the 12 queries read on `siltmark-240`:
+These savings were extrapolated to the rows and bytes that each of the 12 queries read on `siltmark-240`:
 
 | Keys made dense | All bytes | Geometric mean | Best query |
 |---|---|---|---|
