@@ -32,3 +32,6 @@ A control's low result also makes it the next suspect, so disk probes ran almost
 
 **Candidate fix.** Take one comparison as conclusive only if the controls agree with each other and with their previous rates.
 Log each verdict's ratio, and repeat the load on 240 workers.
+
+**On an otherwise idle machine** (cb07a39d, `siltmark-240`), the logs had 17 verdicts after the load and one run of the queries. Two more
+restarts, each with cold queries, added none.

@@ -196,3 +196,14 @@ so busy that the other loads took 27 to 28 s. The faults included no power loss,
 
 At a6bf7850, `siltmark-240` loaded scale factor 30 and answered the 12 queries exactly while one worker was killed and restarted
 about every 30 s. Four of the eight kills restarted a running statement.
+
+## After racks, degraded workers, schemas and data format 4
+
+A tester (a model) who wrote none of them recorded 11,202 requests, connects and `SET`s included, at cb07a39d on at most six workers.
+The faults were 9 of a rack with a coordinator, 3 slowdowns that a kill followed, 3 resizes, 2 upgrades and 24 flipped bits. The record
+has no lost or stale row and no wrong answer. The tester found bugs 1120 and 1121. Four writes failed with 40001 when a degraded
+worker's partner died, and 18 statements took over 25 s on an overloaded machine. After one upgrade, a worker was briefly reported
+to have files of another catalog; the cause is unknown. The script of bug 6 failed once, probably because its load followed the first checksum pass.
+
+A second one compared about 18,000 answers with PostgreSQL's and DuckDB's, on workers of 48 MB and of 6 GB. The only wrong answer was
+bug 1100, a `regclass` literal in a view. A statement with six nested failing keys took 20 s to raise its error.
