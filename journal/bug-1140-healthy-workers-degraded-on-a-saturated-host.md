@@ -35,3 +35,4 @@ Log each verdict's ratio, and repeat the load on 240 workers.
 
 **On an otherwise idle machine** (cb07a39d, `siltmark-240`), the logs had 17 verdicts after the load and one run of the queries. Two more
 restarts, each with cold queries, added none.
+At 2cd86d88 in the keyed layout there were 143, and again none in two more restarts.
