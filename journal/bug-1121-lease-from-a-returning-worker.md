@@ -9,9 +9,13 @@ lease, so the leader ended the substitution, and the worker then counted.
 
 **Fix.** A leader without a lease ends no substitution. It still repairs, and still replaces absent workers.
 
-**Limit.** A majority of the workers grants the lease even if it consists of workers with substitutes and a single failure, which can
-be a whole rack. Two replaced processes that still run, and reach exactly such a majority, serve beside their successors. Excluding it
-would stop a cluster of three workers in which one returns while another and a coordinator are down. This follows from the code, and
-has no test.
+**The same fault in the majority rule.** A majority of the workers granted the lease even if it consisted of workers with substitutes
+and a single failure, which can be a whole rack. Two replaced processes that reached exactly such a majority would serve beside their
+successors. Now one condition covers both kinds of set: its workers without substitutes must be more than a single failure.
 
-**Test.** `RackTest.workerThatHadSubstitutesRestoresNoLease`.
+**Cost.** A cluster of three workers stays without a lease if one with substitutes returns while another and a coordinator are down.
+That state is the same as the unsafe one, as seen by the two coordinators. It had no lease before the return either, and ends
+when either node starts or the coordinator is replaced.
+
+**Tests.** `RackTest.workerThatHadSubstitutesRestoresNoLease`, and
+`CoordinatorLeaseTest.majorityThatSuccessorsDoNotAwaitGrantsNoLease`, whose three cases fail without the second fix.

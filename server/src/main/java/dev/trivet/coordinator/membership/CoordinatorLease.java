@@ -10,6 +10,7 @@ import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.node.PeriodicTask;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,9 +27,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A coordinator's right to serve. Two replaced processes are a Raft quorum, and cannot know that
  * they were replaced. So a coordinator also needs recent grants from all coordinators, from most
- * workers, or from all workers outside one failure domain if they are more than a {@linkplain
- * Placement#isSingleFailure single failure}. Two successors serve only after all workers but such a
- * set have connected to them, so too few still grant to the old pair.
+ * workers, or from all workers outside one failure domain. Those of the workers that have no
+ * substitutes must be more than a {@linkplain Placement#isSingleFailure single failure}. Two
+ * successors serve only after all workers but such a set have connected to them, so too few still
+ * grant to the old pair.
  *
  * <p>Nodes keep no connection with a replaced process, so any round trip is a grant. It counts from
  * the start of the round trip, on this process's clock, and ends with the connection. Workers grant
@@ -106,7 +108,8 @@ public final class CoordinatorLease implements AutoCloseable {
           throw new TrivetException(
               SqlState.CANNOT_CONNECT_NOW,
               ("coordinator %s has no lease: it needs all coordinators, most workers, or all"
-                      + " workers outside one rack or host and at least two, but reaches"
+                      + " workers outside one rack or host, and at least two without substitutes,"
+                      + " but reaches"
                       + " neither %s nor more than %d of %d workers")
                   .formatted(transport.getNodeId(), missingIds, workerCount, workerIds.size()));
         }
@@ -197,20 +200,41 @@ public final class CoordinatorLease implements AutoCloseable {
             .sorted(Comparator.comparingLong(worker -> getValue.applyAsLong(worker.nodeId())))
             .toList();
     Placement.Node lowestOfMajority = ascending.get((ascending.size() - 1) / 2);
-    value = Math.max(value, getValue.applyAsLong(lowestOfMajority.nodeId()));
+    Placement.Node witness = findWitness(placement, ascending);
+    if (witness == null) {
+      return value;
+    }
+    long majorityValue =
+        Math.min(
+            getValue.applyAsLong(lowestOfMajority.nodeId()),
+            getValue.applyAsLong(witness.nodeId()));
+    value = Math.max(value, majorityValue);
     String excludedDomain = ascending.getFirst().getFailureDomain();
     List<Placement.Node> others =
         ascending.stream()
             .filter(worker -> !worker.getFailureDomain().equals(excludedDomain))
             .toList();
-    // Successors do not wait for workers that have substitutes.
-    List<String> awaitedIds =
-        others.stream()
-            .map(Placement.Node::nodeId)
-            .filter(nodeId -> !placement.replacedNodeIds().contains(nodeId))
-            .toList();
-    return placement.isSingleFailure(awaitedIds)
+    return findWitness(placement, others) == null
         ? value
         : Math.max(value, getValue.applyAsLong(others.getFirst().nodeId()));
+  }
+
+  /**
+   * Returns the first worker of the shortest suffix of {@code workers} that successors cannot do
+   * without, or null. They wait neither for workers with substitutes nor for a single failure among
+   * the rest.
+   */
+  private static Placement.@Nullable Node findWitness(
+      Placement placement, List<Placement.Node> workers) {
+    List<String> awaitedIds = new ArrayList<>();
+    for (Placement.Node worker : workers.reversed()) {
+      if (!placement.replacedNodeIds().contains(worker.nodeId())) {
+        awaitedIds.add(worker.nodeId());
+        if (!placement.isSingleFailure(awaitedIds)) {
+          return worker;
+        }
+      }
+    }
+    return null;
   }
 }

@@ -94,6 +94,37 @@ class CoordinatorLeaseTest {
     }
   }
 
+  /**
+   * Each letter is a worker's rack, and {@code worker-0} has substitutes. Successors serve without
+   * the first {@code runningCount} workers, although those are a majority.
+   */
+  @ParameterizedTest
+  @CsvSource({"abc, 2", "abbcc, 3", "abbbacc, 4"})
+  void majorityThatSuccessorsDoNotAwaitGrantsNoLease(String racks, int runningCount) {
+    Placement placement =
+        Placement.create(
+                IntStream.range(0, racks.length())
+                    .mapToObj(
+                        index ->
+                            new Placement.Node(
+                                "worker-" + index,
+                                "host-" + index,
+                                1,
+                                "rack-" + racks.charAt(index)))
+                    .toList())
+            .withReplacedNodes(List.of("worker-0"));
+    try (CoordinatorLease lease = openLease(placement)) {
+      sendHeartbeats(runningCount);
+      sendHeartbeats(runningCount);
+      assertNoLease(lease);
+
+      sendHeartbeats(runningCount + 1);
+      sendHeartbeats(runningCount + 1);
+
+      assertThatCode(lease.createSnapshotCheck()::run).doesNotThrowAnyException();
+    }
+  }
+
   @Test
   void heartbeatThatWasQueuedDuringAPauseGrantsNothing() {
     try (CoordinatorLease lease = openLease(3)) {
@@ -144,14 +175,17 @@ class CoordinatorLeaseTest {
   }
 
   private CoordinatorLease openLease(int workerCount, IntUnaryOperator getHostId) {
-    Placement placement =
+    return openLease(
         Placement.create(
             IntStream.range(0, workerCount)
                 .mapToObj(
                     index ->
                         new Placement.Node(
                             "worker-" + index, "host-" + getHostId.applyAsInt(index), 1))
-                .toList());
+                .toList()));
+  }
+
+  private CoordinatorLease openLease(Placement placement) {
     return new CoordinatorLease(
         transport, monitor, List.of("a", "b", "c"), TIMING, () -> placement, nowNanos::get);
   }
