@@ -72,6 +72,12 @@ public final class AccessControl {
     return ofUser(state, PredefinedRoles.INTERNAL);
   }
 
+  /** Returns the access with which the query of a materialized view runs, even for a superuser. */
+  public AccessControl actAsOwner(Table view) {
+    User owner = states.visible.findRole(view.getOwnerId()).orElseThrow();
+    return new AccessControl(states, owner, owner, commitChecks);
+  }
+
   /** Returns the role of {@code current_user}. */
   public User getRole() {
     return role;

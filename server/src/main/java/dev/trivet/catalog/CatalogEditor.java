@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,7 @@ final class CatalogEditor {
   private final CatalogState initialState;
   private final List<Precondition> preconditions = new ArrayList<>();
   private final List<Change.VerifyLabel> verifiedLabels = new ArrayList<>();
+  private final Set<Long> supersededTableIds = new HashSet<>();
   private final long version;
   private final long entryId;
   private final Map<String, Table> tables;
@@ -101,6 +103,8 @@ final class CatalogEditor {
       case Change.TruncateTable truncate -> truncateTable(getTable(tables, truncate.tableId()));
       case Change.CreateView create -> objects.createView(create.view(), create.replace());
       case Change.DropView drop -> objects.dropView(drop.name(), drop.cascade());
+      case Change.SetMaterializedQuery set -> objects.setMaterializedQuery(set.query());
+      case Change.RefreshView refresh -> refreshView(refresh);
       case Change.PutUser put -> objects.putUser(put.user(), put.replace());
       case Change.DropUser drop -> objects.dropUser(drop.name());
       case Change.EditObjects edit -> edit.edits().forEach(objects::applyEdit);
@@ -270,9 +274,23 @@ final class CatalogEditor {
     return !table.loads().isEmpty() && !objects.database().isTemporary(table);
   }
 
+  /** The rows are derived, so a transaction that skips a labeled load may replace them. */
+  private void refreshView(Change.RefreshView change) {
+    Table view = getTable(tables, change.tableId());
+    if (Materialization.isSuperseded(change, view)) {
+      supersededTableIds.add(view.id());
+      return;
+    }
+    removeRows(Materialization.setRefresh(view, change.refresh()).withRowsVersion(version));
+  }
+
   private void truncateTable(Table table) {
-    boolean hasRows = !table.loads().isEmpty();
     hasDeletedRows |= hasPermanentRows(table);
+    removeRows(table);
+  }
+
+  private void removeRows(Table table) {
+    boolean hasRows = !table.loads().isEmpty();
     putTable(
         table
             .withLoads(List.of(), table.statistics().scaleRows(0))
@@ -298,7 +316,12 @@ final class CatalogEditor {
   }
 
   private void commitLoads(Change.CommitLoads commit) {
-    Table table = getTable(tables, commit.records().getFirst().tableId());
+    long tableId = commit.records().getFirst().tableId();
+    if (supersededTableIds.contains(tableId)) {
+      commit.loads().forEach(load -> abortLoad(load.loadId()));
+      return;
+    }
+    Table table = getTable(tables, tableId);
     List<StoredLoad> loads = new ArrayList<>(table.loads());
     for (int i = 0; i < commit.loads().size(); i++) {
       StoredLoad load = commit.loads().get(i);

@@ -49,6 +49,11 @@ public interface CatalogObjects {
     return findById(id, List.of(tables().values(), views().values()));
   }
 
+  /** Returns the view or the materialized view that {@code query} defines. */
+  default StoredRelation getDefinedRelation(View query) {
+    return findRelation(query.id()).orElseThrow();
+  }
+
   default Optional<StoredRelation> findRelation(long schemaId, String name) {
     String key = RelationKeys.createKey(schemaId, name);
     return Optional.<StoredRelation>ofNullable(tables().get(key))
@@ -77,9 +82,10 @@ public interface CatalogObjects {
     return database().findSchema(relation.getSchemaId()).orElseThrow();
   }
 
-  /** Returns the views that read {@code relationId} directly, in order of key. */
+  /** Returns the queries of all kinds of views that name {@code relationId}, in order of key. */
   default List<View> findDependents(long relationId) {
-    return views().values().stream()
+    return streamRelations()
+        .flatMap(relation -> relation.findQuery().stream())
         .filter(view -> view.dependencyIds().contains(relationId))
         .sorted(Comparator.comparing(View::getKey))
         .toList();

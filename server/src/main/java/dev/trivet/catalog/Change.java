@@ -70,6 +70,16 @@ public sealed interface Change {
   /** {@code name} is a key of {@link RelationKeys}. */
   record DropView(String name, boolean cascade) implements Change {}
 
+  /** Makes the table with the id of {@code query} a materialized view, or adapts its query. */
+  record SetMaterializedQuery(View query) implements Change {}
+
+  /**
+   * Removes the rows of a materialized view; its later loads in the entry are the new ones. If a
+   * concurrent refresh supersedes {@code refresh}, this keeps the rows and aborts those loads.
+   */
+  record RefreshView(long tableId, long previousRefreshId, Materialization.Refresh refresh)
+      implements Change {}
+
   record PutUser(User user, boolean replace) implements Change {}
 
   record DropUser(String name) implements Change {}

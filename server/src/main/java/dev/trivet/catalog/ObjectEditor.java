@@ -112,6 +112,15 @@ final class ObjectEditor implements CatalogObjects {
     } else {
       putObject(view.withProperties(previous.properties()));
     }
+    requireDependencies(view);
+  }
+
+  void setMaterializedQuery(View query) {
+    putObject(Materialization.setQuery(CatalogEditor.getTable(tables, query.id()), query));
+    requireDependencies(query);
+  }
+
+  private void requireDependencies(View view) {
     for (String name : view.dependencies()) {
       StoredRelation input =
           view.findDependencyId(name)
@@ -140,10 +149,11 @@ final class ObjectEditor implements CatalogObjects {
       if (!cascade) {
         throw new TrivetException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop \"%s\" because view \"%s\" depends on it"
-                .formatted(relation.name(), view.name()));
+            "cannot drop \"%s\" because %s \"%s\" depends on it"
+                .formatted(
+                    relation.name(), getDefinedRelation(view).getKind().getKeyword(), view.name()));
       }
-      dropRelation(view, true);
+      findRelation(view.id()).ifPresent(dependent -> dropRelation(dependent, true));
     }
     tables.remove(relation.getKey());
     views.remove(relation.getKey());
@@ -248,10 +258,10 @@ final class ObjectEditor implements CatalogObjects {
 
   private boolean dependsOn(StoredRelation reader, long sourceId) {
     return reader.id() == sourceId
-        || (reader instanceof View view
-            && view.dependencyIds().stream()
-                .flatMap(id -> findRelation(id).stream())
-                .anyMatch(input -> dependsOn(input, sourceId)));
+        || reader.findQuery().stream()
+            .flatMap(query -> query.dependencyIds().stream())
+            .flatMap(id -> findRelation(id).stream())
+            .anyMatch(input -> dependsOn(input, sourceId));
   }
 
   private void addRelation(StoredRelation relation) {

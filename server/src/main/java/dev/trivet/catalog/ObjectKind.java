@@ -10,6 +10,7 @@ public enum ObjectKind {
   SCHEMA,
   TABLE,
   VIEW,
+  MATERIALIZED_VIEW,
   ROLE;
 
   /** Returns what {@code GRANT ALL} gives on an object of this kind. */
@@ -17,12 +18,17 @@ public enum ObjectKind {
     return switch (this) {
       case DATABASE -> EnumSet.of(Privilege.CREATE, Privilege.TEMPORARY, Privilege.CONNECT);
       case SCHEMA -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
-      case TABLE, VIEW -> EnumSet.range(Privilege.INSERT, Privilege.TRIGGER);
+      case TABLE, VIEW, MATERIALIZED_VIEW -> EnumSet.range(Privilege.INSERT, Privilege.TRIGGER);
       case ROLE -> EnumSet.noneOf(Privilege.class);
     };
   }
 
   public String getKeyword() {
-    return name().toLowerCase(Locale.ROOT);
+    return formatTag().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the kind as a command tag has it. */
+  public String formatTag() {
+    return name().replace('_', ' ');
   }
 }

@@ -97,12 +97,17 @@ public sealed interface Precondition {
     }
   }
 
-  /** The name denotes this table, this view, or nothing if both are null. */
+  /**
+   * The name denotes this table, this view, or nothing if both are null. A materialized view has
+   * both.
+   */
   record SameRelation(String name, @Nullable Long tableId, @Nullable View view)
       implements Precondition {
     public static SameRelation of(CatalogState state, String name) {
       Table table = state.tables().get(name);
-      return new SameRelation(name, table == null ? null : table.id(), state.views().get(name));
+      return table == null
+          ? new SameRelation(name, null, state.views().get(name))
+          : new SameRelation(name, table.id(), table.findQuery().orElse(null));
     }
 
     @Override

@@ -7,13 +7,15 @@ import dev.trivet.storage.table.TableLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A table at one catalog version.
+ * A table or a materialized view at one catalog version.
  *
  * @param id never reused, so a table that is dropped and created again is another table
  * @param deletionLoads the loads that the {@link Deletions} of {@code loads} name
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  * @param rowsVersion the version that last added or deleted rows, which compaction and repair do
  *     not; 0 in a snapshot of format 1 or 2
  * @param alterationCount how often the name or the columns have changed
+ * @param materialization null unless this is a materialized view
  */
 public record Table(
     long id,
@@ -31,7 +34,8 @@ public record Table(
     TableStatistics statistics,
     long rowsVersion,
     long alterationCount,
-    ObjectProperties properties)
+    ObjectProperties properties,
+    @Nullable Materialization materialization)
     implements StoredRelation {
   public Table {
     // Snapshots of formats 1 to 3 have none.
@@ -50,12 +54,27 @@ public record Table(
         TableStatistics.createEmpty(layout.getTypes()),
         0,
         0,
-        ObjectProperties.LEGACY);
+        ObjectProperties.LEGACY,
+        null);
   }
 
   @Override
   public ObjectKind getKind() {
-    return ObjectKind.TABLE;
+    return materialization == null ? ObjectKind.TABLE : ObjectKind.MATERIALIZED_VIEW;
+  }
+
+  @Override
+  public Optional<View> findQuery() {
+    return Optional.ofNullable(materialization).map(stored -> stored.query().withIdentityOf(this));
+  }
+
+  public Materialization.Refresh getLastRefresh() {
+    return Objects.requireNonNull(materialization).refresh();
+  }
+
+  /** Returns false for a materialized view that was created or last refreshed WITH NO DATA. */
+  public boolean isPopulated() {
+    return materialization == null || materialization.refresh().withData();
   }
 
   @Override
@@ -69,7 +88,8 @@ public record Table(
         statistics,
         rowsVersion,
         alterationCount,
-        newProperties);
+        newProperties,
+        materialization);
   }
 
   @Override
@@ -105,7 +125,8 @@ public record Table(
         newStatistics,
         rowsVersion,
         alterationCount,
-        properties);
+        properties,
+        materialization);
   }
 
   /** Returns this table with {@code mapper}, which keeps ids and rows, applied to every load. */
@@ -114,9 +135,32 @@ public record Table(
         .withDeletionLoads(deletionLoads.stream().map(mapper).toList());
   }
 
+  Table withMaterialization(Materialization newMaterialization) {
+    return new Table(
+        id,
+        name,
+        layout,
+        loads,
+        deletionLoads,
+        statistics,
+        rowsVersion,
+        alterationCount,
+        properties,
+        newMaterialization);
+  }
+
   Table withRowsVersion(long version) {
     return new Table(
-        id, name, layout, loads, deletionLoads, statistics, version, alterationCount, properties);
+        id,
+        name,
+        layout,
+        loads,
+        deletionLoads,
+        statistics,
+        version,
+        alterationCount,
+        properties,
+        materialization);
   }
 
   /** Returns this table with those of {@code candidates} that its loads refer to. */
@@ -128,7 +172,16 @@ public record Table(
     List<StoredLoad> used =
         candidates.stream().filter(load -> usedIds.contains(load.loadId())).toList();
     return new Table(
-        id, name, layout, loads, used, statistics, rowsVersion, alterationCount, properties);
+        id,
+        name,
+        layout,
+        loads,
+        used,
+        statistics,
+        rowsVersion,
+        alterationCount,
+        properties,
+        materialization);
   }
 
   Table withDefinition(String newName, TableLayout newLayout) {
@@ -141,6 +194,7 @@ public record Table(
         statistics,
         rowsVersion,
         alterationCount + 1,
-        properties);
+        properties,
+        materialization);
   }
 }

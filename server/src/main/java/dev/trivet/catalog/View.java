@@ -66,6 +66,11 @@ public record View(
   }
 
   @Override
+  public Optional<View> findQuery() {
+    return Optional.of(this);
+  }
+
+  @Override
   public View withProperties(ObjectProperties newProperties) {
     return new View(
         id,
@@ -120,6 +125,20 @@ public record View(
         findWrittenName(relationId).orElseThrow(),
         (_, count) -> columnIndex < count ? count - 1 : count);
     return withDependencies(dependencyIds, counts);
+  }
+
+  /** Returns this query under the current id, name, properties and columns of {@code relation}. */
+  View withIdentityOf(StoredRelation relation) {
+    return new View(
+        relation.id(),
+        relation.name(),
+        relation.properties(),
+        sql,
+        relation.getColumnNames(),
+        dependencies,
+        dependencyIds,
+        timeZone,
+        visibleColumnCounts);
   }
 
   View withName(String newName) {

@@ -2,6 +2,7 @@ package dev.trivet.pgcatalog;
 
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
@@ -35,9 +36,9 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
                           .setValue("view_definition", view.formatDefinition(source)));
       case "columns" -> streamVisibleRelations().flatMap(this::describeColumns);
       case "table_privileges" ->
-          objects.streamRelations().flatMap(relation -> describeGrants(relation, true));
+          streamRelations().flatMap(relation -> describeGrants(relation, true));
       case "role_table_grants" ->
-          objects.streamRelations().flatMap(relation -> describeGrants(relation, false));
+          streamRelations().flatMap(relation -> describeGrants(relation, false));
       case "enabled_roles" ->
           streamEnabledRoles().map(role -> new CatalogRow().setValue("role_name", role.name()));
       case "applicable_roles" -> streamEnabledRoles().flatMap(this::describeMemberships);
@@ -46,8 +47,15 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
     };
   }
 
+  /** The SQL standard has no materialized views, so PostgreSQL omits them here. */
+  private Stream<Relation> streamRelations() {
+    return objects
+        .streamRelations()
+        .filter(relation -> relation.getKind() != ObjectKind.MATERIALIZED_VIEW);
+  }
+
   private Stream<Relation> streamVisibleRelations() {
-    return objects.streamRelations().filter(relation -> isVisible(relation.stored()));
+    return streamRelations().filter(relation -> isVisible(relation.stored()));
   }
 
   private boolean isVisible(@Nullable CatalogObject object) {

@@ -39,11 +39,18 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
       case "pg_default_acl" ->
           objects.getState().database().defaultAcls().stream().map(this::describeDefaultAcl);
       case "pg_description" ->
-          describeComments(Set.of(ObjectKind.SCHEMA, ObjectKind.TABLE, ObjectKind.VIEW));
+          describeComments(
+              Set.of(
+                  ObjectKind.SCHEMA,
+                  ObjectKind.TABLE,
+                  ObjectKind.VIEW,
+                  ObjectKind.MATERIALIZED_VIEW));
       case "pg_shdescription" -> describeComments(Set.of(ObjectKind.DATABASE, ObjectKind.ROLE));
       case "pg_settings" -> source.getSettingRows();
-      case "pg_tables" -> describeRelations(false, "tablename", "tableowner");
-      case "pg_views" -> describeRelations(true, "viewname", "viewowner");
+      case "pg_tables" -> describeRelations(ObjectKind.TABLE, "tablename", "tableowner");
+      case "pg_views" -> describeRelations(ObjectKind.VIEW, "viewname", "viewowner");
+      case "pg_matviews" ->
+          describeRelations(ObjectKind.MATERIALIZED_VIEW, "matviewname", "matviewowner");
       case "pg_stat_user_tables" ->
           objects
               .streamRelations()
@@ -85,7 +92,14 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
         .setValue("relpersistence", relation.schema().isTemporary() ? "t" : "p")
         .setValue("relvisible", objects.isVisible(relation))
         .setValue("reltuples", relation.getRowCount())
-        .setValue("relkind", relation.isView() ? "v" : "r")
+        .setValue(
+            "relkind",
+            switch (relation.getKind()) {
+              case VIEW -> "v";
+              case MATERIALIZED_VIEW -> "m";
+              default -> "r";
+            })
+        .setValue("relispopulated", relation.isPopulated())
         .setValue("relnatts", relation.columnCount());
   }
 
@@ -193,7 +207,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
         switch (object.getKind()) {
           case DATABASE -> "pg_database";
           case SCHEMA -> "pg_namespace";
-          case TABLE, VIEW -> "pg_class";
+          case TABLE, VIEW, MATERIALIZED_VIEW -> "pg_class";
           case ROLE -> "pg_roles";
         };
     return new CatalogRow()
@@ -204,11 +218,11 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
   }
 
   private Stream<CatalogRow> describeRelations(
-      boolean views, String nameColumn, String ownerColumn) {
+      ObjectKind kind, String nameColumn, String ownerColumn) {
 
     return objects
         .streamRelations()
-        .filter(relation -> relation.isView() == views)
+        .filter(relation -> relation.getKind() == kind)
         .map(
             relation ->
                 new CatalogRow()
@@ -216,6 +230,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
                     .setValue(nameColumn, relation.name())
                     .setValue(
                         ownerColumn, objects.getRoleName(objects.getOwnerId(relation.stored())))
+                    .setValue("ispopulated", relation.isPopulated())
                     .setValue("definition", relation.formatDefinition(source)));
   }
 }

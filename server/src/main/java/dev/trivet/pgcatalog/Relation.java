@@ -1,5 +1,6 @@
 package dev.trivet.pgcatalog;
 
+import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
@@ -21,12 +22,22 @@ record Relation(
     Supplier<List<ColumnLayout>> columns,
     int columnCount,
     @Nullable StoredRelation stored) {
+  ObjectKind getKind() {
+    return stored == null ? ObjectKind.TABLE : stored.getKind();
+  }
+
+  boolean isPopulated() {
+    return !(stored instanceof Table table) || table.isPopulated();
+  }
+
   boolean isView() {
     return stored instanceof View;
   }
 
   @Nullable String formatDefinition(CatalogSource source) {
-    return stored instanceof View view ? source.formatViewDefinition(view) : null;
+    return stored == null
+        ? null
+        : stored.findQuery().map(source::formatViewDefinition).orElse(null);
   }
 
   /** Returns -1 unless this is a stored table. */

@@ -93,6 +93,11 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return copyContext(state, getAccess());
   }
 
+  /** Returns this context with the owner of {@code view} as the current role. */
+  public StatementContext withOwnerOf(Table view) {
+    return copyContext(getSnapshot().getState(), getAccess().actAsOwner(view));
+  }
+
   /** Returns a context for a query of {@code state} that the coordinator itself has written. */
   public static StatementContext createInternal(SessionState session, CatalogState state) {
     return new StatementContext(session, Parameters.ofValues(List.of()))
@@ -155,9 +160,14 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
         : beginWrite(command);
   }
 
-  /** Returns the empty label for a temporary table, because a label must not outlive its rows. */
+  /**
+   * Returns the empty label for a temporary table or a materialized view, because a label must not
+   * outlive its rows.
+   */
   public String getLoadLabel(Table table) {
-    return getAccess().isSessionObject(table) ? "" : session.settings().getLoadLabel();
+    return getAccess().isSessionObject(table) || table.materialization() != null
+        ? ""
+        : session.settings().getLoadLabel();
   }
 
   /** Returns the transaction, which commits only if the user keeps the rights that were checked. */

@@ -26,6 +26,9 @@ class ExternalClientTest extends SqlClientTestBase {
     assertThat(runPsql("\\dt+ shelf")).contains("0 bytes");
     assertThat(runPsql("\\d shelf")).contains("id|integer||not null|", "price|numeric(9,2)|||");
     assertThat(runPsql("\\d+ shelf_view")).contains("id|integer");
+    client.execute("CREATE MATERIALIZED VIEW shelf_total AS SELECT sum(price) FROM shelf");
+    assertThat(runPsql("\\dm+")).contains("public|shelf_total|materialized view|trivet");
+    assertThat(runPsql("\\d+ shelf_total")).contains("sum|numeric");
     assertThat(runPsql("\\dconfig")).contains("application_name|psql").doesNotContain("jit");
     assertThat(runPsql("\\dconfig+ trivet.*")).contains("trivet.strategy|balanced");
     assertThat(runPsql("\\du")).contains("trivet|Superuser");

@@ -17,19 +17,24 @@ statement
     before=placement 'as' query ('with' noData='no'? 'data')? after=placement     #createTableAs
   | 'create' ('or' replace='replace')? temporary? 'view' qualifiedName nameList?
     'as' query                                                                    #createView
+  | 'create' 'materialized' 'view' ifNotExists? qualifiedName nameList?
+    before=placement 'as' query ('with' noData='no'? 'data')? after=placement     #createMaterialized
+  | 'refresh' 'materialized' 'view' concurrently='concurrently'? qualifiedName
+    ('with' noData='no'? 'data')?                                                 #refresh
+  | 'alter' 'materialized' 'view' ifExists? qualifiedName renaming                #alterTable
   | 'create' 'schema' ifNotExists?
     (identifier | identifier? 'authorization' roleName)                           #createSchema
   | 'alter' 'schema' oldName=identifier 'rename' 'to' newName=identifier          #renameSchema
   | 'drop' 'schema' ifExists? identifier (',' identifier)*
     (cascade='cascade' | 'restrict')?                                             #dropSchema
-  | 'alter' (view='view' | 'table') ifExists? 'only'? qualifiedName
+  | 'alter' ('materialized'? kind='view' | 'table') ifExists? 'only'? qualifiedName
     'set' 'schema' identifier                                                     #moveRelation
   | 'create' 'index' ifNotExists? identifier? 'on' qualifiedName
     '(' orderItem (',' orderItem)* ')'                                            #createIndex
   | 'alter' 'table' ifExists? 'only'? qualifiedName
     (renaming | columnChange (',' columnChange)*)                                 #alterTable
   | 'alter' 'view' ifExists? qualifiedName 'rename' 'to' identifier               #renameView
-  | 'drop' (view='view' | 'table') ifExists? qualifiedNames
+  | 'drop' ('materialized'? kind='view' | 'table') ifExists? qualifiedNames
     (cascade='cascade' | 'restrict')?                                             #dropRelation
   | 'truncate' 'table'? qualifiedNames (('restart' | 'continue') 'identity')?
     ('cascade' | 'restrict')?                                                     #truncate
@@ -83,11 +88,13 @@ accessStatement
     ( 'grant' privileges 'on' kind=('tables' | 'schemas') grantees
     | 'revoke' grantOption? privileges 'on' kind=('tables' | 'schemas') revokees
     )                                                                             #alterDefaults
-  | 'alter' (kind=('table' | 'view') ifExists? 'only'? | kind=('schema' | 'database'))
+  | 'alter' ( (kind='table' | 'materialized'? kind='view') ifExists? 'only'?
+            | kind=('schema' | 'database') )
     qualifiedName 'owner' 'to' roleName                                           #alterOwner
   | 'reassign' 'owned' 'by' roleNames 'to' roleName                               #reassignOwned
   | 'drop' 'owned' 'by' roleNames (cascade='cascade' | 'restrict')?               #dropOwned
-  | 'comment' 'on' kind=('table' | 'view' | 'column' | 'schema' | 'database' | 'role')
+  | 'comment' 'on'
+    ('materialized'? kind='view' | kind=('table' | 'column' | 'schema' | 'database' | 'role'))
     qualifiedName 'is' (string | 'null')                                          #comment
   ;
 
@@ -381,6 +388,7 @@ unreservedKeyword
   | 'zone'
   | 'admin' | 'comment' | 'database' | 'grant' | 'granted' | 'option' | 'owned' | 'owner'
   | 'privileges' | 'reassign' | 'revoke' | 'schemas' | 'tables'
+  | 'concurrently' | 'refresh'
   | 'global' | 'preserve' | 'temp' | 'temporary'
   ;
 

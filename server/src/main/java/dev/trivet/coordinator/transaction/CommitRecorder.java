@@ -52,6 +52,7 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
     Map<Long, Long> deletedCounts = new HashMap<>();
     for (Change change : changes) {
       if ((change instanceof Change.DropTable drop && drop.tableId() == table.id())
+          || (change instanceof Change.RefreshView refresh && refresh.tableId() == table.id())
           || (change instanceof Change.TruncateTable truncate
               && truncate.tableId() == table.id())) {
         return !table.loads().isEmpty();

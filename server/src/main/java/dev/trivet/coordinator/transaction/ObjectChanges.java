@@ -1,10 +1,12 @@
 package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Materialization;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import java.util.ArrayList;
@@ -22,8 +24,8 @@ public final class ObjectChanges {
     this.readSet = readSet;
   }
 
-  /** Drops {@code relations} in their order. */
-  public void dropRelations(List<StoredRelation> relations, boolean cascade) {
+  /** Drops {@code relations} in their order, and returns the staged changes. */
+  public List<Change> dropRelations(List<StoredRelation> relations, boolean cascade) {
     List<Change> changes = new ArrayList<>();
     for (StoredRelation relation : relations) {
       if (relation instanceof View view) {
@@ -34,6 +36,7 @@ public final class ObjectChanges {
       }
     }
     transaction.stageChanges(changes);
+    return changes;
   }
 
   public void createView(View view, boolean replace) {
@@ -42,6 +45,24 @@ public final class ObjectChanges {
       requireViewAndDependents(view);
     }
     transaction.stageChange(new Change.CreateView(view, replace));
+  }
+
+  /** Sets the query of a view or a materialized view, and returns the staged change. */
+  public Change setQuery(StoredRelation relation, View query) {
+    query.dependencyIds().forEach(this::requireRelation);
+    requireViewAndDependents(query);
+    Change change =
+        relation instanceof View
+            ? new Change.CreateView(query, true)
+            : new Change.SetMaterializedQuery(query);
+    transaction.stageChange(change);
+    return change;
+  }
+
+  /** Conflicts as a truncation does. The caller then loads the new rows. */
+  public void refreshView(Table view, Materialization.Refresh refresh) {
+    readSet.requireRows(view.id());
+    transaction.stageChange(new Change.RefreshView(view.id(), view.getLastRefresh().id(), refresh));
   }
 
   public void renameView(View view, long schemaId, String newName) {

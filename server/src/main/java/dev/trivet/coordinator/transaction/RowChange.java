@@ -301,7 +301,8 @@ public final class RowChange {
         source.statistics().withHiddenColumns(loads.size()),
         source.rowsVersion(),
         source.alterationCount(),
-        source.properties());
+        source.properties(),
+        null);
   }
 
   private Load startLoad(LoadDefinition definition) {

@@ -11,7 +11,7 @@ import java.util.List;
 public record AlterOwnerHandler(Statement.AlterOwner alter) implements DefinitionHandler {
   @Override
   public String getTag() {
-    return "ALTER " + alter.kind();
+    return "ALTER " + alter.kind().formatTag();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.trivet.session.definition;
 
+import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.ast.QualifiedName;
@@ -10,7 +11,7 @@ import java.util.List;
 public record AlterTableHandler(Statement.AlterTable alter) implements DefinitionHandler {
   @Override
   public String getTag() {
-    return "ALTER TABLE";
+    return "ALTER " + alter.kind().formatTag();
   }
 
   @Override
@@ -24,6 +25,7 @@ public record AlterTableHandler(Statement.AlterTable alter) implements Definitio
         .findExisting(alter.table(), alter.ifExists(), "relation")
         .isPresent()) {
       long tableId = context.resolveTable(alter.table(), Privilege.OWN).id();
+      CatalogObject _ = context.getResolver().getObject(alter.kind(), alter.table());
       alter
           .alterations()
           .forEach(new TableAlteration(context, transaction, tableId)::applyAlteration);

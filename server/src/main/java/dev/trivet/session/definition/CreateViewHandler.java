@@ -19,7 +19,6 @@ import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.TableDefinitions;
 import dev.trivet.sql.binder.ViewText;
 import java.util.List;
-import java.util.Map;
 
 /** CREATE VIEW. The privileges of its query are checked whenever the view is read. */
 public record CreateViewHandler(Statement.CreateView create) implements DefinitionHandler {
@@ -55,25 +54,19 @@ public record CreateViewHandler(Statement.CreateView create) implements Definiti
     transaction
         .getObjectChanges()
         .createView(
-            new View(
+            text.createView(
                 id,
                 existing == null ? Identifiers.truncateName(create.view().name()) : existing.name(),
                 changes.createProperties(schema),
-                text.sql(),
                 columnNames,
-                List.copyOf(text.dependencyIds().keySet()),
-                List.copyOf(text.dependencyIds().values()),
-                context.getTimeZone().getId(),
-                Map.of()),
+                context.getTimeZone()),
             create.orReplace());
   }
 
   /** A view that reads a temporary relation is temporary too. */
   private QualifiedName qualifyName(ViewText text, DefinitionContext context) {
     QualifiedName name = create.view();
-    if (text.dependencyIds().values().stream()
-        .flatMap(id -> context.getSnapshot().getState().findRelation(id).stream())
-        .noneMatch(context.getAccess()::isSessionObject)) {
+    if (!text.readsTemporaryRelation(context.getSnapshot().getState())) {
       return name;
     }
     if (name.schema() == null) {

@@ -2,6 +2,7 @@ package dev.trivet.session.definition;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
@@ -36,11 +37,16 @@ public interface DefinitionContext extends SessionContext {
     return new NameResolver(getSnapshot(), getAccess(), getVirtualTables(), getSearchPath());
   }
 
-  /** Returns the stored table {@code name}, if the current role has {@code privilege} on it. */
+  /**
+   * Returns the stored table {@code name}, if the current role has {@code privilege} on it. No
+   * privilege changes the rows of a materialized view.
+   */
   default Table resolveTable(QualifiedName name, Privilege privilege) {
     Table table = getResolver().getTable(name);
     getAccess().checkPrivilege(table, privilege);
-    return table;
+    return privilege == Privilege.SELECT || privilege == Privilege.OWN
+        ? table
+        : NameResolver.requireKind(table, ObjectKind.TABLE);
   }
 
   default User resolveRole(RoleName role) {

@@ -11,7 +11,7 @@ import java.util.List;
 public record DropRelationsHandler(Statement.DropRelations drop) implements DefinitionHandler {
   @Override
   public String getTag() {
-    return "DROP " + drop.kind();
+    return "DROP " + drop.kind().formatTag();
   }
 
   @Override

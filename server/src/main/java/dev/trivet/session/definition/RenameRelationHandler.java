@@ -1,5 +1,6 @@
 package dev.trivet.session.definition;
 
+import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
@@ -20,7 +21,7 @@ import java.util.Objects;
 public record RenameRelationHandler(Statement.RenameRelation rename) implements DefinitionHandler {
   @Override
   public String getTag() {
-    return "ALTER " + rename.kind();
+    return "ALTER " + rename.kind().formatTag();
   }
 
   @Override
@@ -37,7 +38,7 @@ public record RenameRelationHandler(Statement.RenameRelation rename) implements 
       return;
     }
     context.getAccess().checkPrivilege(relation, Privilege.OWN);
-    if (relation instanceof Table) {
+    if (rename.kind() != ObjectKind.TABLE) {
       NameResolver.requireKind(relation, rename.kind());
     }
     Schema schema = getNewSchema(relation, context);

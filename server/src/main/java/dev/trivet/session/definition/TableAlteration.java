@@ -1,6 +1,8 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.ObjectKind;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
@@ -10,6 +12,7 @@ import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.Alteration;
+import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.sql.binder.TableDefinitions;
 import dev.trivet.sql.binder.ViewAnalyzer;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
@@ -32,6 +35,9 @@ final class TableAlteration {
 
   void applyAlteration(Alteration alteration) {
     Table table = context.getSnapshot().getTable(tableId);
+    if (!(alteration instanceof Alteration.RenameColumn)) {
+      Table _ = NameResolver.requireKind(table, ObjectKind.TABLE);
+    }
     switch (alteration) {
       case Alteration.AddColumn add -> addColumn(table, add);
       case Alteration.DropColumn drop -> dropColumn(table, drop);
@@ -69,10 +75,16 @@ final class TableAlteration {
       if (!drop.cascade()) {
         throw createViewError("drop column \"%s\" of".formatted(drop.name()), table, view);
       }
-      if (context.getSnapshot().getState().findRelation(view.id()).isPresent()) {
-        transaction.getObjectChanges().dropRelations(List.of(view), true);
-        applyChange(new Change.DropView(view.getKey(), true));
-      }
+      context
+          .getSnapshot()
+          .getState()
+          .findRelation(view.id())
+          .ifPresent(
+              reader ->
+                  transaction
+                      .getObjectChanges()
+                      .dropRelations(List.of(reader), true)
+                      .forEach(this::applyChange));
     }
     stageChange(new Change.DropColumn(tableId, index));
     findReaders(table).forEach(view -> replaceView(view.withoutColumn(tableId, index)));
@@ -101,8 +113,11 @@ final class TableAlteration {
   }
 
   private void replaceView(View view) {
-    transaction.getObjectChanges().createView(view, true);
-    applyChange(new Change.CreateView(view, true));
+    applyChange(transaction.getObjectChanges().setQuery(getReader(view), view));
+  }
+
+  private StoredRelation getReader(View query) {
+    return context.getSnapshot().getState().getDefinedRelation(query);
   }
 
   private void applyChange(Change change) {
@@ -127,10 +142,10 @@ final class TableAlteration {
     return TableDefinitions.findColumnIndexes(table, List.of(name)).getFirst();
   }
 
-  private static TrivetException createViewError(String action, Table table, View view) {
+  private TrivetException createViewError(String action, Table table, View view) {
     return new TrivetException(
         SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-        "cannot %s table \"%s\" because view \"%s\" depends on it: drop the view first"
-            .formatted(action, table.name(), view.name()));
+        "cannot %s table \"%s\" because %s \"%s\" depends on it: drop the view first"
+            .formatted(action, table.name(), getReader(view).getKind().getKeyword(), view.name()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.trivet.session.definition;
 
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
@@ -37,15 +38,16 @@ record ViewReplacement(DefinitionContext context, View previous) {
       }
     }
     if (types.size() > previousCount) {
-      context
-          .getSnapshot()
-          .getState()
+      CatalogState state = context.getSnapshot().getState();
+      state
           .findDependents(previous.id())
           .forEach(
               reader ->
                   transaction
                       .getObjectChanges()
-                      .createView(reader.pinColumns(previous.id(), previousCount), true));
+                      .setQuery(
+                          state.getDefinedRelation(reader),
+                          reader.pinColumns(previous.id(), previousCount)));
     }
   }
 

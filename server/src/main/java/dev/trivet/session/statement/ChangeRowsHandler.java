@@ -37,7 +37,8 @@ record ChangeRowsHandler(Statement.ChangeRows statement) implements StatementHan
 
   @Override
   public @Nullable List<ResultColumn> describeColumns(StatementContext context) {
-    Target target = Target.create(context, context.getResolver().getTable(statement.table()));
+    Target target =
+        Target.create(context, context.getResolver().getWritableTable(statement.table()));
     target.context().createBinder().forDescription().bindRowChange(target.table(), statement);
     return null;
   }

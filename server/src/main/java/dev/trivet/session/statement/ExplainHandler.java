@@ -26,7 +26,8 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
   public Result execute(StatementContext context, QueryRecord record) {
     if (explain.statement() instanceof Statement.ChangeRows change && !explain.analyze()) {
       RowChangeCommands.Target target =
-          RowChangeCommands.Target.create(context, context.getResolver().getTable(change.table()));
+          RowChangeCommands.Target.create(
+              context, context.getResolver().getWritableTable(change.table()));
       return planQuery(
           target.context(),
           target.context().createBinder().bindRowChange(target.table(), change),

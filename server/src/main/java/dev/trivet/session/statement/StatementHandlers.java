@@ -41,6 +41,9 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
       case Statement.Insert insert -> new InsertHandler(insert, parsed.text());
       case Statement.ChangeRows change -> new ChangeRowsHandler(change);
       case Statement.CreateTableAs create -> new CreateTableAsHandler(create);
+      case Statement.CreateMaterializedView create ->
+          new CreateMaterializedViewHandler(create, parsed.estimateRetainedBytes());
+      case Statement.RefreshView refresh -> new RefreshViewHandler(refresh);
       case Statement.Analyze analyze -> new AnalyzeHandler(analyze);
       case Statement.Call call -> createCallHandler(call);
       case Statement.CreateTable create -> adapter.apply(new CreateTableHandler(create));

@@ -35,8 +35,9 @@ public sealed interface Statement {
   /** One column of an UPDATE's SET clause. */
   record Assignment(String columnName, SqlExpression value) {}
 
-  /** ALTER TABLE. */
-  record AlterTable(QualifiedName table, boolean ifExists, List<Alteration> alterations)
+  /** ALTER TABLE or ALTER MATERIALIZED VIEW that changes columns. */
+  record AlterTable(
+      ObjectKind kind, QualifiedName table, boolean ifExists, List<Alteration> alterations)
       implements Statement {}
 
   /**
@@ -72,6 +73,15 @@ public sealed interface Statement {
       Query query,
       String queryText,
       int queryOffset)
+      implements Statement {}
+
+  /** CREATE MATERIALIZED VIEW. */
+  record CreateMaterializedView(
+      CreateView definition, boolean ifNotExists, boolean withData, Placement placement)
+      implements Statement {}
+
+  /** REFRESH MATERIALIZED VIEW. */
+  record RefreshView(QualifiedName view, boolean concurrently, boolean withData)
       implements Statement {}
 
   /** ALTER TABLE or ALTER VIEW with RENAME TO or SET SCHEMA. A null component does not change. */

@@ -86,28 +86,48 @@ public final class Binder {
   public BoundQuery bindStoredQuery(Statement.CreateTableAs create) {
     Query query = create.query();
     BoundQuery bound = bindQuery(query);
-    return castResults(query, bound, deriveStoredTypes(create, bound));
+    return castResults(
+        bound,
+        deriveStoredTypes(query, bound, create.withData()),
+        guarded -> guarded.bindQuery(query));
   }
 
-  /** PostgreSQL folds constants only if it runs the query. */
-  private List<DataType> deriveStoredTypes(Statement.CreateTableAs create, BoundQuery bound) {
+  /** Binds the query of a materialized view, with the types of the view's columns. */
+  public BoundQuery bindRefresh(Table view) {
+    View query = view.findQuery().orElseThrow();
+    return castResults(
+        bindViewQuery(query), view.layout().getTypes(), guarded -> guarded.bindViewQuery(query));
+  }
+
+  private BoundQuery bindViewQuery(View query) {
+    context.getRelationIds().addAll(query.dependencyIds());
+    Relation rows = new RelationBinder(context).bindView(query);
+    return createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindViewQuery(query));
+  }
+
+  /**
+   * Returns the column types for the rows of {@code bound}, which {@link #bindQuery} has returned.
+   * PostgreSQL folds constants only if it runs the query.
+   */
+  public List<DataType> deriveStoredTypes(Query query, BoundQuery bound, boolean foldsConstants) {
     BindContext binding = context;
     Relation rows = Relation.of(bound.root(), bound.resultColumns(), bound.names());
     if (context.getTyping().hasConditional()) {
       binding = context.createRebinding(false);
       binding.getTyping().enableFoldingMarkers();
-      rows = new QueryBinder(binding).bindQuery(create.query(), Scope.EMPTY);
-      binding.getTyping().getBarriers().removeTrivialScan(create.query(), rows);
+      rows = new QueryBinder(binding).bindQuery(query, Scope.EMPTY);
+      binding.getTyping().getBarriers().removeTrivialScan(query, rows);
     }
     // This also refuses the types that no column can have.
     List<DataType> foldedTypes =
         DeclaredTypes.deriveFoldedTypes(rows.plan(), rows.columns(), binding.getTyping());
-    return create.withData()
+    return foldsConstants
         ? foldedTypes
         : DeclaredTypes.deriveTypes(rows.plan(), rows.columns(), binding.getTyping());
   }
 
-  private BoundQuery castResults(Query query, BoundQuery bound, List<DataType> types) {
+  private BoundQuery castResults(
+      BoundQuery bound, List<DataType> types, Function<Binder, BoundQuery> bindSource) {
     List<Expression> values = new ArrayList<>();
     for (DataType type : types) {
       values.add(
@@ -118,11 +138,11 @@ public final class Binder {
     return createBoundQuery(
         builder.getPlan(),
         Relation.of(builder.getPlan(), columns, bound.names()),
-        guarded -> guarded.castResults(query, guarded.bindQuery(query), types));
+        guarded -> guarded.castResults(bindSource.apply(guarded), types, bindSource));
   }
 
   public BoundInsert bindInsert(Statement.Insert insert) {
-    Table table = context.getResolver().getTable(insert.table());
+    Table table = context.getResolver().getWritableTable(insert.table());
     context.getRelationUses().add(new RelationUse(table, Privilege.INSERT, null, 0));
     Relation rows = new InsertBinder(context, table, insert).bindRows();
     return new BoundInsert(
@@ -170,6 +190,7 @@ public final class Binder {
       context
           .getRelationUses()
           .forEach(use -> use.checkPrivilege(context.getSession().getAccess()));
+      context.getRelationUses().forEach(RelationUse::checkPopulated);
     }
   }
 

@@ -55,6 +55,12 @@ public record NameResolver(
                     name.position()));
   }
 
+  /** Refuses a materialized view, whose rows only REFRESH changes. */
+  public Table getWritableTable(QualifiedName name) {
+    return requireKind(getTable(name), ObjectKind.TABLE);
+  }
+
+  /** Returns a table or a materialized view. */
   public Table getTable(QualifiedName name) {
     if (getRelation(name) instanceof Table table) {
       return table;
@@ -153,7 +159,7 @@ public record NameResolver(
     checkSchemaExists(name);
     return switch (kind) {
       case TABLE -> getRelation(name);
-      case VIEW -> requireKind(getRelation(name), kind);
+      case VIEW, MATERIALIZED_VIEW -> requireKind(getRelation(name), kind);
       case SCHEMA -> getSchema(name.toString());
       case ROLE -> getRole(name.toString());
       case DATABASE -> {

@@ -3,7 +3,10 @@ package dev.trivet.sql.binder;
 import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 record RelationUse(
     StoredRelation relation, Privilege privilege, @Nullable View reader, int position) {
+  void checkPopulated() {
+    if (relation instanceof Table table && !table.isPopulated()) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "materialized view \"%s\" has not been populated: use REFRESH MATERIALIZED VIEW"
+              .formatted(table.name()));
+    }
+  }
+
   void checkPrivilege(AccessControl access) {
     if (reader == null) {
       access.checkPrivilege(relation, privilege);

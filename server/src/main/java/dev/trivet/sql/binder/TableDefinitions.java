@@ -2,6 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.plan.Column;
@@ -55,12 +56,23 @@ public final class TableDefinitions {
   }
 
   public static TableDefinition define(Statement.CreateTableAs create, BoundQuery query) {
-    List<String> names = applyColumnNames(create.table(), create.columnNames(), query);
+    return define(
+        create.table(),
+        applyColumnNames(create.table(), create.columnNames(), query),
+        query.resultColumns().stream().map(Column::type).toList(),
+        create.placement());
+  }
+
+  public static TableDefinition define(
+      QualifiedName table,
+      List<String> columnNames,
+      List<DataType> types,
+      Statement.Placement placement) {
     List<ColumnLayout> columns = new ArrayList<>();
-    for (Column column : query.resultColumns()) {
-      columns.add(new ColumnLayout(names.get(columns.size()), column.type(), false));
+    for (DataType type : types) {
+      columns.add(new ColumnLayout(columnNames.get(columns.size()), type, false));
     }
-    return createDefinition(create.table(), columns, create.placement());
+    return createDefinition(table, columns, placement);
   }
 
   /** Returns the index of each column that INSERT or COPY lists, or all if it lists none. */

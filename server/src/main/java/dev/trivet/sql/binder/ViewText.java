@@ -1,11 +1,16 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.Schema;
+import dev.trivet.catalog.View;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.TableReferences;
+import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -14,9 +19,33 @@ import java.util.stream.Collectors;
 /**
  * The query of a view in a form that means the same under every search path.
  *
- * @param dependencyIds see {@link dev.trivet.catalog.View#dependencies}
+ * @param dependencyIds see {@link View#dependencies}
  */
 public record ViewText(String sql, SortedMap<String, Long> dependencyIds) {
+  public View createView(
+      long id,
+      String name,
+      ObjectProperties properties,
+      List<String> columnNames,
+      ZoneId timeZone) {
+    return new View(
+        id,
+        name,
+        properties,
+        sql,
+        columnNames,
+        List.copyOf(dependencyIds.keySet()),
+        List.copyOf(dependencyIds.values()),
+        timeZone.getId(),
+        Map.of());
+  }
+
+  public boolean readsTemporaryRelation(CatalogState state) {
+    return dependencyIds.values().stream()
+        .flatMap(id -> state.findRelation(id).stream())
+        .anyMatch(state.database()::isTemporary);
+  }
+
   /**
    * A view reads an unqualified name as a table of {@code pg_catalog}, or else as a dependency. A
    * name that denotes something else gets its schema in the text.

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the statements about roles, owners, privileges and comments. */
@@ -47,7 +48,7 @@ final class AccessStatementBuilder {
           new Statement.DropUser(Tokens.getNames(drop.identifier()), drop.ifExists() != null);
       case GrantContext grant ->
           new Statement.Grant(
-              parseKind(grant.grantTarget().kind),
+              parseKind(grant, grant.grantTarget().kind),
               StatementBuilder.getQualifiedNames(grant.grantTarget().qualifiedNames()),
               grant.grantTarget().all != null,
               buildChange(grant));
@@ -71,7 +72,7 @@ final class AccessStatementBuilder {
               buildChange(alter));
       case AlterOwnerContext alter ->
           new Statement.AlterOwner(
-              parseKind(alter.kind),
+              parseKind(alter, alter.kind),
               Tokens.getQualifiedName(alter.qualifiedName()),
               alter.ifExists() != null,
               buildRoleName(alter.roleName()));
@@ -184,7 +185,7 @@ final class AccessStatementBuilder {
     QualifiedNameContext name = comment.qualifiedName();
     if (!comment.kind.getText().equalsIgnoreCase("column")) {
       return new Statement.Comment(
-          parseKind(comment.kind), Tokens.getQualifiedName(name), null, text);
+          parseKind(comment, comment.kind), Tokens.getQualifiedName(name), null, text);
     }
     List<String> parts = Tokens.getNameParts(name);
     if (parts.size() == 1) {
@@ -198,7 +199,15 @@ final class AccessStatementBuilder {
         text);
   }
 
-  private static ObjectKind parseKind(@Nullable Token keyword) {
+  /** The keyword MATERIALIZED among the tokens of {@code statement} overrides {@code keyword}. */
+  static ObjectKind parseKind(ParserRuleContext statement, @Nullable Token keyword) {
+    if (statement.children.stream()
+        .anyMatch(
+            child ->
+                child instanceof TerminalNode
+                    && child.getText().equalsIgnoreCase("materialized"))) {
+      return ObjectKind.MATERIALIZED_VIEW;
+    }
     return keyword == null
         ? ObjectKind.TABLE
         : ObjectKind.valueOf(keyword.getText().toUpperCase(Locale.ROOT));

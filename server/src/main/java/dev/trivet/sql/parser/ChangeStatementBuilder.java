@@ -39,15 +39,17 @@ final class ChangeStatementBuilder {
   }
 
   static Statement buildAlterTable(AlterTableContext alter) {
+    ObjectKind kind = AccessStatementBuilder.parseKind(alter, null);
     if (alter.renaming() != null && alter.renaming().oldName == null) {
       return new Statement.RenameRelation(
-          ObjectKind.TABLE,
+          kind,
           getQualifiedName(alter.qualifiedName()),
           alter.ifExists() != null,
           null,
           Tokens.getTruncatedName(alter.renaming().newName));
     }
     return new Statement.AlterTable(
+        kind,
         getQualifiedName(alter.qualifiedName()),
         alter.ifExists() != null,
         alter.renaming() == null

@@ -1,6 +1,5 @@
 package dev.trivet.sql.parser;
 
-import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Schema;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
@@ -38,7 +37,7 @@ final class SchemaStatementBuilder {
 
   static Statement buildMove(PostgresParser.MoveRelationContext move) {
     return new Statement.RenameRelation(
-        move.view == null ? ObjectKind.TABLE : ObjectKind.VIEW,
+        AccessStatementBuilder.parseKind(move, move.kind),
         Tokens.getQualifiedName(move.qualifiedName()),
         move.ifExists() != null,
         Tokens.getTruncatedName(move.identifier()),

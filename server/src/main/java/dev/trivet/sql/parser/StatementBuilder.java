@@ -77,14 +77,18 @@ final class StatementBuilder {
               buildPlacement(create.placement()),
               SchemaStatementBuilder.buildCommitAction(create.onCommit()));
       case CreateTableAsContext create -> buildCreateTableAs(create);
-      case CreateViewContext create ->
-          new Statement.CreateView(
-              SchemaStatementBuilder.buildNewName(create),
-              create.replace != null,
-              getNames(create.nameList()),
-              buildQuery(create.query()),
-              Tokens.getSourceText(create.query()),
-              create.query().getStart().getStartIndex());
+      case CreateViewContext create -> buildCreateView(create, create.replace != null);
+      case PostgresParser.CreateMaterializedContext create ->
+          new Statement.CreateMaterializedView(
+              buildCreateView(create, false),
+              create.ifNotExists() != null,
+              create.noData == null,
+              buildEitherPlacement(create.before, create.after));
+      case PostgresParser.RefreshContext refresh ->
+          new Statement.RefreshView(
+              getQualifiedName(refresh.qualifiedName()),
+              refresh.concurrently != null,
+              refresh.noData == null);
       case CreateIndexContext create ->
           new Statement.Analyze("CREATE INDEX", List.of(getQualifiedName(create.qualifiedName())));
       case PostgresParser.CreateSchemaContext create ->
@@ -140,17 +144,33 @@ final class StatementBuilder {
       SqlExpression zero = new SqlExpression.Literal(LiteralKind.NUMBER, "0", 0);
       query = new Query(List.of(), query, List.of(), zero, null, false);
     }
-    if (create.before.getChildCount() > 0 && create.after.getChildCount() > 0) {
-      throw Tokens.createSyntaxError(create.after.getStart());
-    }
     return new Statement.CreateTableAs(
         SchemaStatementBuilder.buildNewName(create),
         create.ifNotExists() != null,
         getNames(create.nameList()),
         query,
         create.noData == null,
-        buildPlacement(create.before.getChildCount() > 0 ? create.before : create.after),
+        buildEitherPlacement(create.before, create.after),
         SchemaStatementBuilder.buildCommitAction(create.onCommit()));
+  }
+
+  private static Statement.CreateView buildCreateView(ParserRuleContext create, boolean orReplace) {
+    QueryContext query = create.getRuleContext(QueryContext.class, 0);
+    return new Statement.CreateView(
+        SchemaStatementBuilder.buildNewName(create),
+        orReplace,
+        getNames(create.getRuleContext(PostgresParser.NameListContext.class, 0)),
+        buildQuery(query),
+        Tokens.getSourceText(query),
+        query.getStart().getStartIndex());
+  }
+
+  private static Statement.Placement buildEitherPlacement(
+      PlacementContext before, PlacementContext after) {
+    if (before.getChildCount() > 0 && after.getChildCount() > 0) {
+      throw Tokens.createSyntaxError(after.getStart());
+    }
+    return buildPlacement(before.getChildCount() > 0 ? before : after);
   }
 
   private static Statement.TableElement buildElement(TableElementContext element) {
@@ -179,7 +199,7 @@ final class StatementBuilder {
   private static Statement buildDrop(DropRelationContext drop) {
     List<QualifiedName> names = getQualifiedNames(drop.qualifiedNames());
     return new Statement.DropRelations(
-        drop.view != null ? ObjectKind.VIEW : ObjectKind.TABLE,
+        AccessStatementBuilder.parseKind(drop, drop.kind),
         names,
         drop.ifExists() != null,
         drop.cascade != null);

@@ -19,7 +19,7 @@ final class UnsupportedSyntax {
 
   private static final String OBJECT_KINDS =
       "ACCESS METHOD|AGGREGATE|CAST|COLLATION|CONVERSION|DATABASE|DOMAIN"
-          + "|EVENT TRIGGER|EXTENSION|FOREIGN \\w+|FUNCTION|GROUP|LANGUAGE|MATERIALIZED VIEW"
+          + "|EVENT TRIGGER|EXTENSION|FOREIGN \\w+|FUNCTION|GROUP|LANGUAGE"
           + "|OPERATOR|POLICY|PROCEDURE|PUBLICATION|RECURSIVE VIEW|ROUTINE|RULE"
           + "|SEQUENCE|SERVER|STATISTICS|SUBSCRIPTION|SYSTEM|TABLESPACE|TEXT SEARCH|TRIGGER|TYPE"
           + "|(?:UNIQUE )?INDEX|(?:GLOBAL |LOCAL )?(?:TEMP|TEMPORARY|UNLOGGED) \\w+";
@@ -28,12 +28,12 @@ final class UnsupportedSyntax {
   private static final Pattern STATEMENT =
       Pattern.compile(
           "(?:EXPLAIN (?:ANALYZE )?)?(MERGE|DO|LISTEN|NOTIFY|LOCK"
-              + "|COMMENT ON (?!(?:TABLE|VIEW|COLUMN|SCHEMA|DATABASE|ROLE) )\\w+"
-              + "|LOAD|CHECKPOINT|CLUSTER|REINDEX|REFRESH|IMPORT|SECURITY LABEL"
+              + "|COMMENT ON (?!(?:TABLE|VIEW|MATERIALIZED|COLUMN|SCHEMA|DATABASE|ROLE) )\\w+"
+              + "|LOAD|CHECKPOINT|CLUSTER|REINDEX|IMPORT|SECURITY LABEL"
               + "|SET CONSTRAINTS|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND CHAIN)"
               + "|SET (?:LOCAL |SESSION )?TIME ZONE INTERVAL"
               + "|(?:FETCH|MOVE) (?:PRIOR|FIRST|LAST|ABSOLUTE|RELATIVE|BACKWARD)"
-              + "|ALTER (?:VIEW|USER|ROLE)|(?:CREATE(?: OR REPLACE)?|ALTER|DROP) (?:"
+              + "|ALTER (?:(?:MATERIALIZED )?VIEW|USER|ROLE)|(?:CREATE(?: OR REPLACE)?|ALTER|DROP) (?:"
               + OBJECT_KINDS
               + "))\\b.*");
 
@@ -97,7 +97,7 @@ final class UnsupportedSyntax {
       return Optional.of("a B'', X'' or U&'' constant");
     }
     boolean altersTable = opening.startsWith("ALTER TABLE");
-    boolean definesTable = altersTable || opening.startsWith("CREATE TABLE");
+    boolean definesTable = altersTable || opening.matches("CREATE (TABLE|MATERIALIZED VIEW).*");
     boolean hasWith = opening.startsWith("WITH");
     return Optional.ofNullable(
         switch (Tokens.getKeyword(offending)) {
