@@ -12,7 +12,7 @@ public final class Statistics {
   }
 
   /** Returns the smallest value that at least {@code fraction} of the values do not exceed. */
-  static double computePercentile(List<Double> values, double fraction) {
+  public static double computePercentile(List<Double> values, double fraction) {
     return values.stream().sorted().toList().get((int) Math.ceil(fraction * values.size()) - 1);
   }
 

@@ -8,6 +8,8 @@ import dev.trivet.benchmark.Workload;
 import dev.trivet.benchmark.cli.BenchmarkCommand.SiltmarkOptions;
 import dev.trivet.benchmark.faults.RecoveryBenchmark;
 import dev.trivet.benchmark.faults.ResumptionBenchmark;
+import dev.trivet.benchmark.faults.Scenario;
+import dev.trivet.benchmark.faults.ScenarioBenchmark;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
@@ -30,6 +32,8 @@ import picocli.CommandLine.Option;
       "  trivet benchmark recovery --profile small-5 --scale-factor 0.3 --worker-trials 3"
     })
 final class RecoveryCommand implements Callable<Integer> {
+  private static final int MAX_ARRIVAL_COUNT = 10_000;
+
   @Mixin BenchmarkOptions options = new BenchmarkOptions();
   @Mixin SiltmarkOptions siltmark = new SiltmarkOptions();
 
@@ -65,6 +69,21 @@ final class RecoveryCommand implements Callable<Integer> {
               + " at this fraction of its time, --runs times each.")
   @Nullable Double faultFraction;
 
+  @Option(
+      names = "--scenario",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "In place of trials, repeat one stream of queries during each lasting failure, and time the"
+              + " repair: ${COMPLETION-CANDIDATES}. The slow ones kill a worker, and slow another to a quarter.")
+  List<Scenario> scenarios = List.of();
+
+  @Option(
+      names = "--arrivals",
+      paramLabel = "N",
+      description = "The number of queries in each run of --scenario. Default: ${DEFAULT-VALUE}.")
+  int arrivalCount = 200;
+
   @Override
   public Integer call() throws IOException, SQLException {
     if (!(queriesPerHour >= 1) || workerTrialCount < 0 || leaderTrialCount < 0) {
@@ -77,6 +96,7 @@ final class RecoveryCommand implements Callable<Integer> {
           SqlState.INVALID_PARAMETER_VALUE,
           "--fault-fraction must be at least 0 and below 1, not " + faultFraction);
     }
+    validateScenarios();
     options.validate();
     SiltmarkWorkload workload = siltmark.requireSiltmark("benchmark recovery");
     Dataset dataset = Dataset.prepare(workload, options.cacheDirectory);
@@ -92,7 +112,9 @@ final class RecoveryCommand implements Callable<Integer> {
             options.warmupCount,
             (double) options.readProfile().timeFactor(),
             options.settings);
-
+    if (!scenarios.isEmpty()) {
+      return measureScenarios(workload, dataset, trials) ? 0 : 1;
+    }
     RecoveryBenchmark benchmark =
         new RecoveryBenchmark(
             new NewSales(workload, dataset),
@@ -106,6 +128,37 @@ final class RecoveryCommand implements Callable<Integer> {
           return true;
         });
     return benchmark.printReport() ? 0 : 1;
+  }
+
+  private void validateScenarios() {
+    if (scenarios.isEmpty()) {
+      return;
+    }
+    if (faultFraction != null) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE, "--scenario and --fault-fraction exclude each other");
+    }
+    if (arrivalCount < 1 || arrivalCount > MAX_ARRIVAL_COUNT) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "--arrivals must be from 1 to %d, not %d".formatted(MAX_ARRIVAL_COUNT, arrivalCount));
+    }
+    scenarios.forEach(
+        scenario -> ScenarioBenchmark.checkSupported(scenario, options.readProfile()));
+  }
+
+  private boolean measureScenarios(
+      SiltmarkWorkload workload, Dataset dataset, RecoveryBenchmark.Options traffic)
+      throws IOException, SQLException {
+    NewSales newSales = new NewSales(workload, dataset);
+    ScenarioBenchmark benchmark =
+        new ScenarioBenchmark(
+            newSales, options.selectQueries(workload), traffic, arrivalCount, options.getOutput());
+    List<TrafficClient.Outcome> outcomes = new ArrayList<>();
+    options.runOnOwnCluster(
+        dataset,
+        managed -> outcomes.addAll(benchmark.runScenarios(managed.getCluster(), scenarios)));
+    return RecoveryBenchmark.verifyAnswers(outcomes, newSales, options.getOutput());
   }
 
   private boolean measureResumption(SiltmarkWorkload workload, Dataset dataset, double fraction)

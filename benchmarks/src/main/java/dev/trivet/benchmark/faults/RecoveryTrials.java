@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 
 /** Sends arrivals while one node fails, and then restores the node. */
 final class RecoveryTrials {
-  private static final int CONNECTION_COUNT = 100;
+  static final int CONNECTION_COUNT = 100;
   private static final String PROBE_QUERY = "SELECT count(*) FROM stores";
 
   /**
