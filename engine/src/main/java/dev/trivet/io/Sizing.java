@@ -58,9 +58,12 @@ public record Sizing(long memoryBytes, int laneCount) {
   /**
    * Returns the input bytes after which a seal or a copy starts another file. Staged rows shrink to
    * about half, so a large worker's file fits its column buffer. The minimum keeps files few.
+   *
+   * <p>A file also ends at a fiftieth of {@code freeBytes}. Without holes, a moved section is freed
+   * only by a rewrite of the file's other sections, which then fits a disk that is 97% full.
    */
-  public long getDataFileBytes() {
-    return Math.max(256 << 20, 2 * getColumnBufferBytes());
+  public long getDataFileBytes(long freeBytes) {
+    return Math.min(freeBytes / 50, Math.max(256 << 20, 2 * getColumnBufferBytes()));
   }
 
   /**

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Clock;
+import dev.trivet.storage.scan.ScanRequest;
 import dev.trivet.storage.table.FileInventory;
 import dev.trivet.storage.table.StorageMessages.CompactLoads;
+import dev.trivet.storage.table.StorageMessages.CopySections;
+import dev.trivet.storage.table.StorageMessages.SectionSource;
 import dev.trivet.storage.table.StorageMessages.SectionSummary;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
@@ -21,16 +24,19 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LowFreeSpaceTest {
   private static final long MERGED_LOAD_ID = 99;
 
+  @TempDir private Path directory;
   private StorageCluster cluster;
   private StoredLoad load;
 
   @BeforeEach
-  void startCluster(@TempDir Path directory) {
+  void startCluster() {
     cluster = new StorageCluster(directory);
     load = cluster.loadRows(LAYOUT, EventTable.createRows(0, 80_000));
   }
@@ -57,18 +63,79 @@ class LowFreeSpaceTest {
     assertThat(cluster.listInventory("a").stagedLoadIds()).isEmpty();
   }
 
-  @Test
-  void rewriteThatDoesNotFitRunsOnceItFits() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rewriteThatDoesNotFitRunsOnceItFits(boolean hasHoles) throws IOException {
     List<Path> oldParts = cluster.listFiles("a");
-    setMaxFreeBytes(1000);
-    cluster.deleteSections("a", load, 0, 1);
-    Clock.getSystemClock().sleep(Duration.ofMillis(200));
-    assertThat(cluster.listFiles("a")).hasSameElementsAs(oldParts);
+    deleteSectionsOnFullDisks(hasHoles);
+    assertThat(cluster.listFiles("a")).containsAll(oldParts);
     setMaxFreeBytes(Long.MAX_VALUE);
-    while (oldParts.stream().anyMatch(Files::exists)) {
+    awaitDeletion(oldParts);
+    assertThat(listFiles("a", load.loadId()).getFirst().buckets().stream()).containsExactly(2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deletedSectionsReturnBeforeTheRewrite(boolean hasHoles) throws IOException {
+    ScanRequest scan = StorageCluster.createFullScan(StorageCluster.createVersion(LAYOUT, load));
+    var expected = StorageCluster.countRows(cluster.scanRows("a", scan));
+    deleteSectionsOnFullDisks(hasHoles);
+    List<SectionSource> sources =
+        List.of(new SectionSource(0, List.of("b")), new SectionSource(1, List.of("b")));
+    cluster.call("a", new CopySections(load.loadId(), sources));
+    cluster.stopNode("b");
+    assertThat(StorageCluster.countRows(cluster.scanRows("a", scan))).isEqualTo(expected);
+  }
+
+  @Test
+  void sectionsThatFillASmallDiskAreFreedWithoutHolesOrFreeSpace() throws IOException {
+    List<Path> otherParts = cluster.listFiles("a");
+    setMaxFreeBytes(listFiles("a", load.loadId()).getFirst().getLiveBytes());
+    StoredLoad large = cluster.loadRows(LAYOUT, EventTable.createRows(0, 80_000));
+    List<Path> parts =
+        cluster.listFiles("a").stream().filter(part -> !otherParts.contains(part)).toList();
+    long fullBytes = sumFileBytes(parts);
+    preventHoles();
+    setMaxFreeBytes(0);
+    cluster.deleteSections("a", large, 0, 2);
+    while (sumFileBytes(parts) > 0.55 * fullBytes) {
       Clock.getSystemClock().sleep(Duration.ofMillis(1));
     }
-    assertThat(listFiles("a", load.loadId()).getFirst().buckets().stream()).containsExactly(2, 3);
+    assertThat(
+            listFiles("a", large.loadId()).stream().flatMapToInt(file -> file.buckets().stream()))
+        .containsExactlyInAnyOrder(1, 3);
+  }
+
+  /** The rewriter works in order, so a later rewrite shows that it has skipped that of the load. */
+  private void deleteSectionsOnFullDisks(boolean hasHoles) throws IOException {
+    List<Path> oldParts = cluster.listFiles("a");
+    StoredLoad small = cluster.loadRows(LAYOUT, EventTable.createRows(0, 100));
+    if (!hasHoles) {
+      preventHoles();
+    }
+    List<Path> smallParts =
+        cluster.listFiles("a").stream().filter(part -> !oldParts.contains(part)).toList();
+    setMaxFreeBytes(20_000);
+    cluster.deleteSections("a", load, 0, 1);
+    cluster.deleteSections("a", small, 0, 1);
+    awaitDeletion(smallParts);
+  }
+
+  /** A worker does not change a file that has a second hard link. */
+  private void preventHoles() throws IOException {
+    for (Path part : cluster.listFiles("a")) {
+      Files.createLink(directory.resolve(part.getFileName()), part);
+    }
+  }
+
+  private static long sumFileBytes(List<Path> parts) {
+    return parts.stream().mapToLong(part -> part.toFile().length()).sum();
+  }
+
+  private static void awaitDeletion(List<Path> parts) {
+    while (parts.stream().anyMatch(Files::exists)) {
+      Clock.getSystemClock().sleep(Duration.ofMillis(1));
+    }
   }
 
   private void setMaxFreeBytes(long bytesPerDisk) {

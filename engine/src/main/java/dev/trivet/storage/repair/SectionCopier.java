@@ -81,7 +81,9 @@ public final class SectionCopier {
   private void writeFiles(long loadId, List<SectionSource> sources, boolean isRewrite) {
     for (List<CopiedSection> sections :
         Groups.cutByWeight(
-            readIndexes(loadId, sources), CopiedSection::bytes, sizing.getDataFileBytes())) {
+            readIndexes(loadId, sources),
+            CopiedSection::bytes,
+            sizing.getDataFileBytes(store.getFreeBytes()))) {
       long bytes = sections.stream().mapToLong(CopiedSection::bytes).sum();
       long fetchedBytes = (long) FETCHED_REQUEST_COUNT * store.getRequestBytes();
       writeMemory.runWithMemory(

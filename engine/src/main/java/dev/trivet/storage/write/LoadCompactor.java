@@ -98,7 +98,7 @@ public final class LoadCompactor {
           Groups.cutByWeight(
               unsealedBuckets,
               _ -> sectionBytes * STAGED_TO_STORED_RATIO,
-              sizing.getDataFileBytes())) {
+              sizing.getDataFileBytes(scanResources.store().getFreeBytes()))) {
         compactBuckets(request, buckets);
       }
       return new SealedSections(sealer.summarizeSections(loadId, request.buckets()), List.of());

@@ -108,7 +108,9 @@ public final class LoadSealer {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       try {
         var files =
-            Groups.cutByWeight(buckets, BucketSize::bytes, sizing.getDataFileBytes()).stream()
+            Groups.cutByWeight(
+                    buckets, BucketSize::bytes, sizing.getDataFileBytes(store.getFreeBytes()))
+                .stream()
                 .map(
                     group ->
                         CompletableFuture.supplyAsync(() -> writeFile(request, group), threads))

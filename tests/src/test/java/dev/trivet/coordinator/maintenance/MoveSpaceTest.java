@@ -7,11 +7,13 @@ import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.catalog.Table;
 import dev.trivet.io.Clock;
+import dev.trivet.io.Sizing;
 import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.BucketSet;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.Deletions;
 import dev.trivet.storage.table.FileInventory;
+import dev.trivet.storage.table.Groups;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StorageMessages.CopySections;
 import dev.trivet.storage.table.StorageMessages.Inventory;
@@ -30,11 +32,17 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the leader's plans on a model of the workers' files. */
+@ParameterizedClass(name = "hasHoles = {0}")
+@ValueSource(booleans = {true, false})
 class MoveSpaceTest {
+  private static final Sizing SIZING = new Sizing(48 << 20, 1);
   private static final long SECTION_BYTES = 1000;
   private static final int BUCKET_COUNT = 32;
   private static final int MAX_ROUND_COUNT = 200;
@@ -43,16 +51,23 @@ class MoveSpaceTest {
   /** Its first bucket is as large as all others together. */
   private static final long SKEWED_LOAD_ID = 100;
 
-  /** Holes free the space of its deleted sections; {@code SectionEraserTest} shows that. */
-  private record DataFile(String nodeId, long loadId, BucketSet buckets) {
+  /** {@code unusedBytes} are those of deleted sections that no hole has freed. */
+  private record DataFile(String nodeId, long loadId, BucketSet buckets, long unusedBytes) {
     long getBytes() {
-      return streamSectionBytes(loadId, buckets).sum();
+      return streamSectionBytes(loadId, buckets).sum() + unusedBytes;
+    }
+
+    boolean isSparse() {
+      return unusedBytes > 0.1 * getBytes();
     }
 
     FileInventory createInventory() {
       return new FileInventory(buckets, streamSectionBytes(loadId, buckets).toArray(), false);
     }
   }
+
+  /** Whether the file system can punch holes. {@code SectionEraserTest} shows their effect. */
+  @Parameter boolean hasHoles;
 
   private final List<DataFile> files = new ArrayList<>();
   private final Map<Long, ReplicaMap> mapsByLoad = new TreeMap<>();
@@ -175,7 +190,11 @@ class MoveSpaceTest {
     placement = placement.withNodes(createNodes(3));
     capacityBytesByNode.put("w2", capacityBytesByNode.get("w0"));
     IntStream.range(0, MAX_ROUND_COUNT).forEach(_ -> runRound());
-    assertMoveIsComplete();
+    assertTwoCopies();
+    // The repair has left no room for any rewrite, so without holes a section keeps its substitute.
+    if (hasHoles) {
+      assertMoveIsComplete();
+    }
   }
 
   @Test
@@ -303,9 +322,17 @@ class MoveSpaceTest {
     assertThat(laggingIds).isEmpty();
     assertThat(mapsByLoad.values())
         .allMatch(map -> ReplicaMaps.listReplicas(map).equals(placement.replicas()));
+    assertThat(files).noneMatch(DataFile::isSparse);
+    assertTwoCopies();
+  }
+
+  private void assertTwoCopies() {
     assertThat(files.stream().mapToInt(file -> file.buckets.size()).sum())
         .as("stored copies")
         .isEqualTo(2 * BUCKET_COUNT * mapsByLoad.size());
+    for (long loadId : mapsByLoad.keySet()) {
+      assertThat(IntStream.range(0, BUCKET_COUNT)).noneMatch(bucket -> needsRepair(loadId, bucket));
+    }
   }
 
   private void storeLoads(int loadCount, double usedFraction) {
@@ -315,21 +342,36 @@ class MoveSpaceTest {
   private void storeLoads(LongStream loadIds, double usedFraction) {
     for (long loadId : loadIds.toArray()) {
       mapsByLoad.put(loadId, ReplicaMaps.createMap(placement.replicas()));
-      for (String nodeId : placement.getNodeIds()) {
-        addFile(
-            nodeId,
-            loadId,
-            IntStream.range(0, BUCKET_COUNT)
-                .filter(bucket -> placement.getReplicas(bucket).contains(nodeId)));
-      }
     }
     for (String nodeId : placement.getNodeIds()) {
-      capacityBytesByNode.put(nodeId, (long) (getUsedBytes(nodeId) / usedFraction));
+      BucketSet buckets =
+          BucketSet.of(
+              IntStream.range(0, BUCKET_COUNT)
+                  .filter(bucket -> placement.getReplicas(bucket).contains(nodeId)));
+      long usedBytes =
+          mapsByLoad.keySet().stream()
+              .mapToLong(loadId -> streamSectionBytes(loadId, buckets).sum())
+              .sum();
+      long capacityBytes = (long) (usedBytes / usedFraction);
+      capacityBytesByNode.put(nodeId, capacityBytes);
+      // The largest files are those of an empty disk.
+      mapsByLoad
+          .keySet()
+          .forEach(loadId -> addFiles(nodeId, loadId, buckets.stream(), capacityBytes));
     }
   }
 
-  private void addFile(String nodeId, long loadId, IntStream buckets) {
-    files.add(new DataFile(nodeId, loadId, BucketSet.of(buckets)));
+  /** With holes, even a single file of all {@code buckets} must not stall a move. */
+  private void addFiles(String nodeId, long loadId, IntStream buckets, long freeBytes) {
+    for (List<Integer> group :
+        Groups.cutByWeight(
+            buckets.boxed().toList(),
+            bucket -> streamSectionBytes(loadId, BucketSet.of(IntStream.of(bucket))).sum(),
+            hasHoles ? Long.MAX_VALUE : SIZING.getDataFileBytes(freeBytes))) {
+      files.add(
+          new DataFile(
+              nodeId, loadId, BucketSet.of(group.stream().mapToInt(Integer::intValue)), 0));
+    }
   }
 
   private long getUsedBytes(String nodeId) {
@@ -419,7 +461,7 @@ class MoveSpaceTest {
           .matches(section -> needsRepair(request.loadId(), section.bucket()));
       failedRoundsByNode.put(nodeId, roundNumber);
     } else {
-      addFile(nodeId, request.loadId(), copied.stream());
+      addFiles(nodeId, request.loadId(), copied.stream(), getFreeBytes(nodeId));
     }
   }
 
@@ -437,23 +479,26 @@ class MoveSpaceTest {
         < 2;
   }
 
+  /** Also rewrites the sparse files that fit. */
   private void deleteSurplusSections(Set<Long> movingIds) {
-    files.replaceAll(
-        file ->
-            movingIds.contains(file.loadId)
-                ? file
-                : new DataFile(
-                    file.nodeId,
-                    file.loadId,
-                    BucketSet.of(
-                        file.buckets.stream()
-                            .filter(
-                                bucket ->
-                                    mapsByLoad
-                                        .get(file.loadId)
-                                        .getReplicas(bucket)
-                                        .contains(file.nodeId)))));
+    files.replaceAll(file -> movingIds.contains(file.loadId) ? file : deleteSurplusSections(file));
     files.removeIf(file -> file.buckets.size() == 0);
+    for (DataFile file : List.copyOf(files)) {
+      long freeBytes = getFreeBytes(file.nodeId);
+      if (file.isSparse() && file.getBytes() - file.unusedBytes <= 0.8 * freeBytes) {
+        files.remove(file);
+        addFiles(file.nodeId, file.loadId, file.buckets.stream(), freeBytes);
+      }
+    }
+  }
+
+  private DataFile deleteSurplusSections(DataFile file) {
+    ReplicaMap map = mapsByLoad.get(file.loadId);
+    BucketSet kept =
+        BucketSet.of(
+            file.buckets.stream().filter(bucket -> map.getReplicas(bucket).contains(file.nodeId)));
+    long unusedBytes = file.getBytes() - streamSectionBytes(file.loadId, kept).sum();
+    return new DataFile(file.nodeId, file.loadId, kept, hasHoles ? 0 : unusedBytes);
   }
 
   private CatalogSnapshot createSnapshot() {
