@@ -1,6 +1,7 @@
 package dev.trivet.node;
 
 import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.control.NodeResource;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
 import java.util.List;
@@ -80,13 +81,15 @@ public final class NodeMessages {
   public record CalibrateWorker(String peerNodeId, boolean repeat) implements Request<NodeRates> {}
 
   /**
-   * Has a worker measure some of its rates again.
+   * Has a worker measure one resource, and return the result. That never lowers the rate in its
+   * heartbeats, so a noisy probe cannot cause further probes.
    *
-   * @param linkPeerId the worker to probe the link against; null to leave the link's rate
+   * @param linkPeerId the worker to probe the link against; null for other resources
+   * @param mayRaiseRate whether a higher result replaces the rate in its heartbeats
    */
-  @MessageId("node.probe_rates")
-  public record ProbeRates(boolean cpu, boolean disks, @Nullable String linkPeerId)
-      implements Request<NodeRates> {}
+  @MessageId("node.probe_rate")
+  public record ProbeRate(NodeResource resource, @Nullable String linkPeerId, boolean mayRaiseRate)
+      implements Request<Double> {}
 
   /** The catalog leader's verdict on whether a worker has every section that it should. */
   @MessageId("node.set_caught_up")

@@ -5,7 +5,10 @@ import dev.trivet.io.control.NodeRates;
 import dev.trivet.io.control.NodeResource;
 import dev.trivet.io.control.RateCalibrator;
 import dev.trivet.io.cpu.CpuMeter;
-import dev.trivet.node.NodeMessages.ProbeRates;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskRates;
+import dev.trivet.node.NodeMessages.ProbeRate;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -23,8 +26,10 @@ public final class RateService {
   /** Reported during a calibration, in which the tracker would mix old and new rates. */
   private volatile @Nullable NodeRates frozenRates;
 
-  private @Nullable ProbeRates lastProbe;
+  private @Nullable ProbeRate lastProbe;
+  private double lastProbeRate;
   private long lastProbeEndNanos;
+  private long lastDiskCalibrationEndNanos;
 
   /**
    * Creates the service. Unless {@code fixedRates} is null, it reports them and measures nothing.
@@ -37,13 +42,8 @@ public final class RateService {
     calibrator =
         new RateCalibrator(node.getTransport(), node.getDisks(), node.getClock(), laneCount);
     cpuMeter = new CpuMeter(laneCount);
-    node.getTransport()
-        .register(
-            ProbeRates.class,
-            request -> {
-              probeRates(request);
-              return Objects.requireNonNull(updateRates(), "the worker is not calibrated");
-            });
+    lastDiskCalibrationEndNanos = node.getClock().getNanoTime();
+    node.getTransport().register(ProbeRate.class, this::probeRate);
   }
 
   /** Includes the work since the last call. Returns null until the worker has been calibrated. */
@@ -80,29 +80,66 @@ public final class RateService {
     }
   }
 
-  /** Concurrent equal requests, as from several coordinators, share one measurement. */
-  public void probeRates(ProbeRates request) {
+  /** Replaces the disks' rates, after real work has shown that they are out of date. */
+  public void recalibrateDisks() {
     long arrivalNanos = node.getClock().getNanoTime();
     synchronized (this) {
-      RateTracker current = tracker;
-      if (current != null && !(request.equals(lastProbe) && lastProbeEndNanos - arrivalNanos > 0)) {
-        measureRates(request, current);
-        lastProbe = request;
-        lastProbeEndNanos = node.getClock().getNanoTime();
+      if (tracker != null && arrivalNanos - lastDiskCalibrationEndNanos >= 0) {
+        calibrator.calibrateDisks();
+        lastDiskCalibrationEndNanos = node.getClock().getNanoTime();
       }
     }
   }
 
-  private void measureRates(ProbeRates request, RateTracker current) {
-    // First, so that the workers which share cores all compete for them at the same time.
-    if (request.cpu()) {
-      current.setCoreCount(calibrator.measureCoreCount());
+  /** Replaces the running fraction, after timers have shown suspensions. */
+  void recalibrateRunTime() {
+    RateTracker current = tracker;
+    if (current != null) {
+      current.setRunningFraction(calibrator.measureRunningFraction());
     }
-    if (request.disks()) {
-      calibrator.calibrateDisks();
+  }
+
+  /** Concurrent equal requests, as from several coordinators, share one measurement. */
+  private double probeRate(ProbeRate request) {
+    long arrivalNanos = node.getClock().getNanoTime();
+    synchronized (this) {
+      RateTracker current = tracker;
+      if (current == null) {
+        return Objects.requireNonNull(fixedRates, "the worker is not calibrated")
+            .getRate(request.resource());
+      }
+      if (!(request.equals(lastProbe) && lastProbeEndNanos - arrivalNanos > 0)) {
+        lastProbeRate = measureRate(request, current);
+        lastProbe = request;
+        lastProbeEndNanos = node.getClock().getNanoTime();
+      }
+      return lastProbeRate;
     }
-    if (request.linkPeerId() != null) {
-      current.setLinkRate(calibrator.measureLinkRate(request.linkPeerId()));
+  }
+
+  private double measureRate(ProbeRate request, RateTracker current) {
+    double rate =
+        switch (request.resource()) {
+          case DISK -> measureSlowestDisk(request.mayRaiseRate());
+          case LINK -> calibrator.measureLinkRate(Objects.requireNonNull(request.linkPeerId()));
+          case CPU -> calibrator.measureCoreCount();
+          case RUN_TIME -> calibrator.measureRunningFraction();
+        };
+    if (request.mayRaiseRate()) {
+      current.raiseRate(request.resource(), rate);
     }
+    return rate;
+  }
+
+  private double measureSlowestDisk(boolean mayRaiseRates) {
+    List<DiskRates> measured = calibrator.measureDisks();
+    for (int index = 0; index < measured.size(); index++) {
+      Disk disk = node.getDisks().get(index);
+      if (mayRaiseRates
+          && measured.get(index).bytesPerSecond() > disk.getRates().bytesPerSecond()) {
+        disk.setRates(measured.get(index));
+      }
+    }
+    return measured.stream().mapToDouble(DiskRates::bytesPerSecond).min().orElse(0);
   }
 }

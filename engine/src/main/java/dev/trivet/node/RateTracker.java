@@ -33,6 +33,7 @@ final class RateTracker {
   private final List<Disk> disks;
   private final TransferRate link;
   private final CpuRate cpu;
+  private double runningFraction = 1;
 
   RateTracker(
       NodeRates calibrated,
@@ -54,8 +55,20 @@ final class RateTracker {
     return createRates(cpu.coreCount.getValue()).slowedResources();
   }
 
-  synchronized void setLinkRate(double bytesPerSecond) {
-    link.reset(bytesPerSecond);
+  /** Replaces the rate of {@code resource} if {@code rate} is higher. Each disk tracks its own. */
+  synchronized void raiseRate(NodeResource resource, double rate) {
+    if (rate > updateRates().getRate(resource)) {
+      switch (resource) {
+        case LINK -> link.reset(rate);
+        case CPU -> setCoreCount(rate);
+        case RUN_TIME -> setRunningFraction(rate);
+        case DISK -> {}
+      }
+    }
+  }
+
+  synchronized void setRunningFraction(double fraction) {
+    runningFraction = fraction;
   }
 
   synchronized void setCoreCount(double coreCount) {
@@ -63,7 +76,8 @@ final class RateTracker {
   }
 
   private NodeRates createRates(double coreCount) {
-    NodeRates rates = NodeRates.ofDisks(disks, link.updateRate(), coreCount);
+    NodeRates rates =
+        NodeRates.ofDisks(disks, link.updateRate(), coreCount).withRunningFraction(runningFraction);
     Set<NodeResource> slowed = EnumSet.allOf(NodeResource.class);
     slowed.removeIf(
         resource -> rates.getRate(resource) >= MAX_SLOWED_FRACTION * calibrated.getRate(resource));

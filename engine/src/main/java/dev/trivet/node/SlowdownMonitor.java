@@ -3,7 +3,6 @@ package dev.trivet.node;
 import dev.trivet.io.Clock;
 import dev.trivet.io.control.NodeResource;
 import dev.trivet.io.cpu.SuspensionDetector;
-import dev.trivet.node.NodeMessages.ProbeRates;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -45,11 +44,9 @@ final class SlowdownMonitor implements AutoCloseable {
     long deadlineNanos = clock.getNanoTime() + duration.toNanos();
     clock.sleep(duration);
     suspensions.recordTimer(clock.getNanoTime() - deadlineNanos);
-    if (suspensions.isOftenSuspended()
-        && !slowedResources.contains(NodeResource.CPU)
-        && deadlineNanos - nextProbeNanos >= 0) {
+    if (suspensions.isOftenSuspended() && deadlineNanos - nextProbeNanos >= 0) {
       nextProbeNanos = deadlineNanos + MIN_PROBE_INTERVAL.toNanos();
-      rates.probeRates(new ProbeRates(true, false, null));
+      rates.recalibrateRunTime();
     }
     Set<NodeResource> previous = slowedResources;
     slowedResources = rates.findSlowedResources();

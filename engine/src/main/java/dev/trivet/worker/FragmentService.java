@@ -18,7 +18,6 @@ import dev.trivet.io.message.Call;
 import dev.trivet.io.message.Reply;
 import dev.trivet.io.network.MessageWatch;
 import dev.trivet.io.network.Transport;
-import dev.trivet.node.NodeMessages.ProbeRates;
 import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.AbortAttempt;
 import dev.trivet.node.QueryMessages.DemoteQuery;
@@ -203,7 +202,7 @@ public final class FragmentService implements AutoCloseable {
   private void readFromReplicas(ReadFromReplicas request) {
     queries.get(request.queryId()).getMonitoring(request.attemptId()).diskLag.complete(null);
     // The disks now get too little work to show their rate, which the next plans need.
-    rates.probeRates(new ProbeRates(false, true, null));
+    rates.recalibrateDisks();
   }
 
   private Reply<Void> readBlock(Call<ReadBlock> call) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Usage;
 import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.control.NodeResource;
 import dev.trivet.io.cpu.CpuMeter.Reading;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,16 @@ class RateTrackerTest {
     assertThat(useCpu(4, 1)).isEqualTo(2);
     tracker.setCoreCount(4);
     assertThat(useCpu(4, 1)).isEqualTo(4);
+  }
+
+  @Test
+  void probeRaisesARateAndNeverLowersIt() {
+    tracker.setRunningFraction(0.25);
+    assertThat(tracker.findSlowedResources()).containsExactly(NodeResource.RUN_TIME);
+    for (NodeResource resource : NodeResource.values()) {
+      tracker.raiseRate(resource, 1);
+    }
+    assertThat(tracker.updateRates()).isEqualTo(CALIBRATED);
   }
 
   private double useLink(long bytes, double busySeconds) {

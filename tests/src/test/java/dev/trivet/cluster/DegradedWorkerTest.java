@@ -12,16 +12,20 @@ import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.NodeState;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.table.StorageMessages.ListInventory;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.copy.CopyIn;
 
 /** Throttles slow a worker's real work, from which the detector must reach its verdicts. */
 class DegradedWorkerTest extends ClusterFixture {
@@ -140,6 +144,42 @@ class DegradedWorkerTest extends ClusterFixture {
       assertVictimWasLeft();
       cluster.cutPower(List.of(VICTIM, findPartnerId()));
       assertThat(client.selectRows(TOTALS + "copy")).isEqualTo(expected);
+    }
+  }
+
+  /** The partner dies before the load's writes to the victim end, so the victim has all rows. */
+  @Test
+  void loadSurvivesTheLossOfAPartnerRightAfterAVerdict() throws SQLException {
+    try (SqlClient client = startLoadedCluster();
+        SqlClient loader = new SqlClient(cluster.connect())) {
+      loader.execute("CREATE TABLE numbers (id int)");
+      byte[] rows =
+          IntStream.range(0, 1_000_000)
+              .mapToObj(id -> id + "\n")
+              .collect(Collectors.joining())
+              .getBytes(StandardCharsets.UTF_8);
+      CopyIn copy = loader.getCopyManager().copyIn("COPY numbers FROM STDIN");
+      copy.writeToCopy(rows, 0, rows.length);
+      copy.flushCopy();
+      waitUntil(
+          "the victim has staged rows",
+          () ->
+              !Futures.await(
+                      cluster
+                          .getNode("coordinator-0")
+                          .getTransport()
+                          .call(VICTIM, new ListInventory()))
+                  .stagedLoadIds()
+                  .isEmpty());
+      String partnerId = findPartnerId();
+      setRate(VICTIM, NodeResource.LINK, USABLE_RATE);
+      CompletableFuture<List<String>> join = Futures.supplyAsync(() -> client.selectRows(JOIN));
+      waitUntilDegraded(VICTIM);
+      cluster.killNode(partnerId);
+      setRate(VICTIM, NodeResource.LINK, NORMAL_RATE);
+      assertThat(copy.endCopy()).isEqualTo(1_000_000);
+      assertThat(join.join()).containsExactly(JOIN_RESULT);
+      client.assertRows("SELECT count(*), sum(id) FROM numbers", "1000000|499999500000");
     }
   }
 

@@ -44,16 +44,22 @@ public final class DiskCalibrator {
    * which real work corrects, so that its worker can still serve reads and delete files.
    */
   public DiskRates calibrateDisk() {
-    try {
-      measureRates();
-    } catch (TrivetException e) {
-      Futures.checkInterrupted();
-      LOG.warn("could not calibrate disk {}: {}", disk.getRoot(), e.getMessage());
-    }
+    disk.setRates(measureDisk());
     return disk.getRates();
   }
 
-  private void measureRates() {
+  /** Like {@link #calibrateDisk}, but only returns the rates. */
+  DiskRates measureDisk() {
+    try {
+      return measureRates();
+    } catch (TrivetException e) {
+      Futures.checkInterrupted();
+      LOG.warn("could not calibrate disk {}: {}", disk.getRoot(), e.getMessage());
+      return disk.getRates();
+    }
+  }
+
+  private DiskRates measureRates() {
     try (DiskFile file = disk.createUncached(FILE_NAME)) {
       fillFile(file);
       long pageCount = file.getSize() / PAGE_BYTES;
@@ -63,7 +69,7 @@ public final class DiskCalibrator {
       LongStream pageStarts =
           random.longs(RANDOM_REQUEST_COUNT, 0, pageCount / 2).map(i -> 2 * i * PAGE_BYTES);
       double seekSeconds = timeReads(file, pageStarts, PAGE_BYTES) - PAGE_BYTES / bytesPerSecond;
-      disk.setRates(new DiskRates(bytesPerSecond, Math.max(0, seekSeconds)));
+      return new DiskRates(bytesPerSecond, Math.max(0, seekSeconds));
     } finally {
       disk.delete(FILE_NAME);
     }

@@ -10,6 +10,7 @@ import java.util.Set;
  * @param diskBytesPerSecond the sequential rate of each disk
  * @param linkBytesPerSecond the rate of each direction
  * @param coreCount the CPU seconds that the node obtained per second; below 1 on a shared host
+ * @param runningFraction the part of the time for which the process is not suspended
  * @param diskSeekSeconds the mean extra time of a disk request that does not continue the last one
  * @param pageCacheSpeedup how many times faster than the disks the page cache has made recent reads
  * @param bufferCache what the buffer cache has saved recent scans
@@ -19,13 +20,14 @@ public record NodeRates(
     List<Double> diskBytesPerSecond,
     double linkBytesPerSecond,
     double coreCount,
+    double runningFraction,
     double diskSeekSeconds,
     double pageCacheSpeedup,
     CacheRatios bufferCache,
     Set<NodeResource> slowedResources) {
   /** Describes a node whose disks have no seek time and no page cache. */
   public NodeRates(List<Double> diskBytesPerSecond, double linkBytesPerSecond, double coreCount) {
-    this(diskBytesPerSecond, linkBytesPerSecond, coreCount, 0, 1, CacheRatios.NONE, Set.of());
+    this(diskBytesPerSecond, linkBytesPerSecond, coreCount, 1, 0, 1, CacheRatios.NONE, Set.of());
   }
 
   /** Describes a node with the current rates of {@code disks}. */
@@ -34,6 +36,7 @@ public record NodeRates(
         disks.stream().map(disk -> disk.getRates().bytesPerSecond()).toList(),
         linkBytesPerSecond,
         coreCount,
+        1,
         disks.stream().mapToDouble(disk -> disk.getRates().seekSeconds()).average().orElse(0),
         disks.stream().mapToDouble(Disk::getPageCacheSpeedup).min().orElse(1),
         CacheRatios.NONE,
@@ -45,6 +48,19 @@ public record NodeRates(
         diskBytesPerSecond,
         linkBytesPerSecond,
         newCoreCount,
+        runningFraction,
+        diskSeekSeconds,
+        pageCacheSpeedup,
+        bufferCache,
+        slowedResources);
+  }
+
+  public NodeRates withRunningFraction(double fraction) {
+    return new NodeRates(
+        diskBytesPerSecond,
+        linkBytesPerSecond,
+        coreCount,
+        fraction,
         diskSeekSeconds,
         pageCacheSpeedup,
         bufferCache,
@@ -56,6 +72,7 @@ public record NodeRates(
         diskBytesPerSecond,
         linkBytesPerSecond,
         coreCount,
+        runningFraction,
         diskSeekSeconds,
         pageCacheSpeedup,
         ratios,
@@ -67,18 +84,20 @@ public record NodeRates(
         diskBytesPerSecond,
         linkBytesPerSecond,
         coreCount,
+        runningFraction,
         diskSeekSeconds,
         pageCacheSpeedup,
         bufferCache,
         resources);
   }
 
-  /** Returns bytes per second, for the disks those of the slowest one, or {@link #coreCount}. */
+  /** Returns the rate of {@code resource}: for the disks, that of the slowest one. */
   public double getRate(NodeResource resource) {
     return switch (resource) {
       case DISK -> diskBytesPerSecond.stream().min(Double::compare).orElse(0.0);
       case LINK -> linkBytesPerSecond;
       case CPU -> coreCount;
+      case RUN_TIME -> runningFraction;
     };
   }
 

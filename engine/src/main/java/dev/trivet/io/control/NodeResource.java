@@ -4,5 +4,7 @@ package dev.trivet.io.control;
 public enum NodeResource {
   DISK,
   LINK,
-  CPU
+  CPU,
+  /** The time for which neither signals nor a hypervisor suspend the process. */
+  RUN_TIME
 }

@@ -3,6 +3,7 @@ package dev.trivet.io.control;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.cpu.CpuMeter;
+import dev.trivet.io.cpu.RunTimeMeter;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskRates;
 import dev.trivet.io.network.Transport;
@@ -10,6 +11,8 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Measures a node's rates with about a second of real work. */
@@ -44,10 +47,23 @@ public final class RateCalibrator {
 
   /** Measures all disks at once, and replaces the rates that they track. */
   public List<DiskRates> calibrateDisks() {
+    return runOnDisks(DiskCalibrator::calibrateDisk);
+  }
+
+  /** Measures all disks at once, and leaves the rates that they track. */
+  public List<DiskRates> measureDisks() {
+    return runOnDisks(DiskCalibrator::measureDisk);
+  }
+
+  private List<DiskRates> runOnDisks(Function<DiskCalibrator, DiskRates> action) {
     return Futures.awaitAll(
         disks.stream()
-            .map(disk -> Futures.supplyAsync(new DiskCalibrator(disk)::calibrateDisk))
+            .map(disk -> Futures.supplyAsync(() -> action.apply(new DiskCalibrator(disk))))
             .toList());
+  }
+
+  public double measureRunningFraction() {
+    return Futures.await(startPlatformThread(new RunTimeMeter()::measureRunningFraction));
   }
 
   public double measureLinkRate(String peerNodeId) {
@@ -60,11 +76,7 @@ public final class RateCalibrator {
     CpuMeter.Reading start = meter.read();
     List<CompletableFuture<Double>> shares =
         IntStream.range(0, laneCount)
-            .mapToObj(
-                _ ->
-                    CompletableFuture.supplyAsync(
-                        RateCalibrator::measureThreadShare,
-                        task -> Thread.ofPlatform().daemon().start(task)))
+            .mapToObj(_ -> startPlatformThread(RateCalibrator::measureThreadShare))
             .toList();
     double spinCores = Futures.awaitAll(shares).stream().mapToDouble(Double::doubleValue).sum();
     // Running queries take cores from the spinning threads, and those count too.
@@ -72,6 +84,11 @@ public final class RateCalibrator {
     double processCores =
         (end.cpuSeconds() - start.cpuSeconds()) / (end.elapsedSeconds() - start.elapsedSeconds());
     return Math.max(spinCores, Math.min(laneCount, processCores));
+  }
+
+  private static CompletableFuture<Double> startPlatformThread(Supplier<Double> measurement) {
+    return CompletableFuture.supplyAsync(
+        measurement, task -> Thread.ofPlatform().daemon().start(task));
   }
 
   /** Spins in real time, and returns the fraction of it for which the thread had a core. */

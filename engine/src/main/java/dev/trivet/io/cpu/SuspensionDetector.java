@@ -22,7 +22,7 @@ public final class SuspensionDetector {
   private int suspendedBits;
 
   public SuspensionDetector() {
-    this(() -> CpuMeter.readRunQueueNanos() + readCollectionNanos());
+    this(SuspensionDetector::readExplainedNanos);
   }
 
   /** {@code readExplainedNanos} returns the total of the delays that the process's load causes. */
@@ -48,6 +48,11 @@ public final class SuspensionDetector {
 
   public boolean isOftenSuspended() {
     return Integer.bitCount(suspendedBits) >= MIN_SUSPENDED_COUNT;
+  }
+
+  /** Returns the total of the current thread's waits for a core, and of all collections. */
+  static long readExplainedNanos() {
+    return CpuMeter.readRunQueueNanos() + readCollectionNanos();
   }
 
   private static long readCollectionNanos() {

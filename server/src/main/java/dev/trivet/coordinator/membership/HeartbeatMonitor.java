@@ -440,6 +440,8 @@ final class HeartbeatMonitor implements Membership {
     WorkerDescription worker = entry.description;
     NodeRates rates = entry.rates == null ? new NodeRates(List.of(), 0, 0) : entry.rates;
     Double laneShare = laneShares.get(worker.address().host());
+    double runningFraction =
+        rates.slowedResources().contains(NodeResource.RUN_TIME) ? rates.runningFraction() : 1;
     return new WorkerStatus(
         worker.address(),
         worker.incarnation(),
@@ -448,7 +450,9 @@ final class HeartbeatMonitor implements Membership {
         worker.laneCount(),
         worker.diskCount(),
         worker.memoryBytes(),
-        rates.withCoreCount(laneShare == null ? rates.coreCount() : laneShare * worker.laneCount()),
+        laneShare == null
+            ? rates
+            : rates.withCoreCount(laneShare * worker.laneCount() * runningFraction),
         entry.getState(tick).isUp() ? entry.degradedResources : Set.of());
   }
 }

@@ -10,6 +10,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.network.Transport;
@@ -59,9 +60,22 @@ public final class Transactions {
     clock = node.getClock();
     witnesses = new CommitWitnesses(node, catalog, membership);
     lastReplicaMaps = new LastReplicaMaps(catalog, openLoads.keySet());
-    var _ =
-        membership.addDegradationListener(
-            worker -> openLoads.values().forEach(replicas -> replicas.stopStaging(worker)));
+    long graceNanos = node.getConfig().timing().failureTimeout().toNanos();
+    var _ = membership.addDegradationListener(worker -> scheduleStopOfStaging(worker, graceNanos));
+  }
+
+  /**
+   * A load that gives up a replica fails with the other one. So it keeps a degraded worker for as
+   * long as a silent one, which covers short loads and verdicts that end soon.
+   */
+  private void scheduleStopOfStaging(WorkerStatus worker, long delayNanos) {
+    Runnable stopStaging =
+        () -> {
+          if (membership.getDegradedIds().contains(worker.getNodeId())) {
+            openLoads.values().forEach(replicas -> replicas.stopStaging(worker));
+          }
+        };
+    clock.schedule(delayNanos, () -> Thread.startVirtualThread(stopStaging));
   }
 
   /**

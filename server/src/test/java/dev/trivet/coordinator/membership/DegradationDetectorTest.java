@@ -5,19 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.io.control.NodeRates;
 import dev.trivet.io.control.NodeResource;
 import dev.trivet.node.NodeAddress;
-import dev.trivet.node.NodeMessages.ProbeRates;
+import dev.trivet.node.NodeMessages.ProbeRate;
 import dev.trivet.node.NodeState;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Simulated workers report a link rate in heartbeats, and a probe replaces it by the true one. */
+/** Simulated workers report a link rate in heartbeats, and a probe measures the true one. */
 class DegradationDetectorTest {
   private static final class SimulatedWorker {
     long incarnation;
@@ -40,6 +43,12 @@ class DegradationDetectorTest {
   }
 
   private final Map<String, SimulatedWorker> workers = new TreeMap<>();
+  private final List<String> peerIds = new ArrayList<>();
+  private final Random random = new Random(1140);
+
+  /** The standard deviation of the natural logarithm of a measured rate. */
+  private double noiseDeviation;
+
   private long nowNanos;
   private int probeCount;
   private final DegradationDetector detector =
@@ -51,9 +60,7 @@ class DegradationDetectorTest {
   private final SimulatedWorker subject;
 
   DegradationDetectorTest() {
-    for (int i = 0; i < 5; i++) {
-      workers.computeIfAbsent("w" + i, _ -> new SimulatedWorker()).incarnation = i;
-    }
+    addWorkers(5);
     subject = workers.get("w0");
   }
 
@@ -144,6 +151,52 @@ class DegradationDetectorTest {
     assertThat(subject.isDegraded).isTrue();
   }
 
+  /** At 1.7, a third of the pairs of probes differ by over 10 times, as in bug 1140. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.7, 1.7})
+  void noiseDegradesNoWorkerAndCausesFewProbes(double deviation) {
+    addWorkers(240);
+    noiseDeviation = deviation;
+    runNoisyLoad(600);
+    assertThat(probeCount).as("probes of one second").isLessThan(240 * 600 / 50);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.1, 25", "0.3, 5", "0.7, 1"})
+  void slowdownBeyondTheNoiseIsDetected(double deviation, double rate) {
+    addWorkers(240);
+    noiseDeviation = deviation;
+    runNoisyLoad(120);
+    subject.setRate(rate);
+    runNoisyLoad(60);
+    assertThat(subject.isDegraded).isTrue();
+  }
+
+  @Test
+  void unconfirmedSuspicionDoesNotDelayALargerSlowdown() {
+    workers.get("w4").reportedRate = 30;
+    advanceSeconds(1);
+    degradeSubject();
+  }
+
+  @Test
+  void slowRackIsProbedInGroupsWithDistinctPeers() {
+    addWorkers(240);
+    workers.values().stream().limit(20).forEach(worker -> worker.setRate(1));
+    detector.updateVerdicts();
+    assertThat(peerIds).hasSize(10).doesNotHaveDuplicates();
+    advanceSeconds(2);
+    assertThat(listWorkers()).filteredOn(WorkerStatus::isDegraded).hasSize(20);
+  }
+
+  @Test
+  void workerThatIsSlowByItsProfileIsRarelyProbed() {
+    subject.calibratedRate = 30;
+    subject.setRate(30);
+    runNoisyLoad(3600);
+    assertThat(probeCount).isBetween(10, 20);
+  }
+
   private void degradeSubject() {
     subject.setRate(1);
     advanceSeconds(1);
@@ -157,14 +210,41 @@ class DegradationDetectorTest {
     }
   }
 
-  private CompletableFuture<NodeRates> probeWorker(String nodeId, ProbeRates request) {
+  private CompletableFuture<Double> probeWorker(String nodeId, ProbeRate request) {
     assertThat(request.linkPeerId()).isNotNull().isNotEqualTo(nodeId);
     probeCount++;
+    peerIds.add(request.linkPeerId());
     SimulatedWorker worker = workers.get(nodeId);
-    worker.reportedRate = worker.trueRate;
+    double rate = addNoise(worker.trueRate);
+    if (request.mayRaiseRate()) {
+      worker.reportedRate = Math.max(worker.reportedRate, rate);
+    }
     return worker.failsProbes
         ? CompletableFuture.failedFuture(new IOException("disconnected"))
-        : CompletableFuture.completedFuture(worker.getRates());
+        : CompletableFuture.completedFuture(rate);
+  }
+
+  private double addNoise(double rate) {
+    return rate * Math.exp(noiseDeviation * random.nextGaussian());
+  }
+
+  private void addWorkers(int totalCount) {
+    for (int i = 0; i < totalCount; i++) {
+      workers.computeIfAbsent("w" + i, _ -> new SimulatedWorker()).incarnation = i;
+    }
+  }
+
+  /** Queries end all the time, and real work gives each worker a noisy sample every 10 s. */
+  private void runNoisyLoad(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      for (SimulatedWorker worker : workers.values()) {
+        worker.reportedRate =
+            random.nextInt(10) == 0 ? addNoise(worker.trueRate) : worker.reportedRate;
+      }
+      detector.requestRefresh();
+      advanceSeconds(1);
+      assertThat(workers.values()).noneMatch(worker -> worker.isDegraded && worker.trueRate == 100);
+    }
   }
 
   private List<WorkerStatus> listWorkers() {
