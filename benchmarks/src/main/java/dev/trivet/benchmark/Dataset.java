@@ -17,10 +17,15 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A workload's generated files, {@code TABLE/*.parquet}, and its cached reference answers. */
-public record Dataset(Workload workload, Path directory) {
+/**
+ * A workload's generated files, {@code TABLE/*.parquet}, and its cached reference answers.
+ *
+ * @param partialResults null unless the dataset is sharded; they then replace the generated files
+ */
+public record Dataset(Workload workload, Path directory, @Nullable PartialResults partialResults) {
   /**
    * Returns the workload's dataset in {@code cacheDirectory}, and generates it if it is missing.
    */
@@ -28,7 +33,15 @@ public record Dataset(Workload workload, Path directory) {
       throws IOException, SQLException {
     Path directory = cacheDirectory.toAbsolutePath().resolve(workload.getDatasetName());
     FileCache.createOnce(directory, partial -> generate(workload, partial));
-    return new Dataset(workload, directory);
+    return new Dataset(workload, directory, null);
+  }
+
+  /** Returns the dataset that {@link ShardLoader}s load. */
+  public static Dataset openSharded(SiltmarkWorkload workload, Path cacheDirectory) {
+    Path directory =
+        cacheDirectory.toAbsolutePath().resolve("sharded").resolve(workload.getDatasetName());
+    return new Dataset(
+        workload, directory, new PartialResults(workload, directory.resolve("partials")));
   }
 
   public static String formatScaleFactor(double scaleFactor) {
@@ -47,13 +60,20 @@ public record Dataset(Workload workload, Path directory) {
   public Answer getReferenceAnswer(Query query) throws IOException, SQLException {
     Path file = getCacheFile(query, ".json");
     FileCache.createOnce(
-        file,
-        partial -> {
-          try (Connection duckDb = openDuckDb()) {
-            JsonMapper.shared().writeValue(partial, Answer.fetch(duckDb, query.sql()));
-          }
-        });
+        file, partial -> JsonMapper.shared().writeValue(partial, computeAnswer(query)));
     return JsonMapper.shared().readValue(file, Answer.class);
+  }
+
+  private Answer computeAnswer(Query query) throws SQLException {
+    if (partialResults == null) {
+      try (Connection duckDb = openDuckDb()) {
+        return Answer.fetch(duckDb, query.sql());
+      }
+    }
+    try (Connection duckDb = openEmptyDuckDb()) {
+      List<Path> files = partialResults.listFiles(query, WeekRange.WEEK_COUNT);
+      return QueryMerge.readMerge(query).mergeResults(duckDb, DuckDb.formatScan(files));
+    }
   }
 
   /** Returns the path at which a result of {@code query} is cached. */
@@ -82,12 +102,9 @@ public record Dataset(Workload workload, Path directory) {
     int groupFileCount = Runtime.getRuntime().availableProcessors();
     for (Table table : workload.getTables()) {
       String statement = "CREATE TABLE " + table.name() + " AS";
-      for (List<String> files :
-          getFiles(table).stream()
-              .map(Jdbc::quoteLiteral)
-              .gather(Gatherers.windowFixed(groupFileCount))
-              .toList()) {
-        Jdbc.execute(duckDb, statement + " FROM read_parquet([" + String.join(", ", files) + "])");
+      for (List<Path> files :
+          getFiles(table).stream().gather(Gatherers.windowFixed(groupFileCount)).toList()) {
+        Jdbc.execute(duckDb, statement + " " + DuckDb.formatScan(files));
         Jdbc.execute(duckDb, "CHECKPOINT");
         statement = "INSERT INTO " + table.name();
       }

@@ -17,12 +17,16 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and loads a dataset's tables. The table {@code benchmark_dataset} records which dataset a
  * cluster holds, so a later run skips what is loaded. No table is ever dropped.
+ *
+ * @param labelPrefix precedes the table's name in each load's label; null for loads without one
  */
-public record DatasetLoader(String url, Dataset dataset, Layout layout) {
+public record DatasetLoader(
+    String url, Dataset dataset, Layout layout, @Nullable String labelPrefix) {
   private static final int MAX_CONCURRENT_LOADS = 3;
   private static final int MIN_THREADS_PER_LOAD = 2;
 
@@ -34,13 +38,33 @@ public record DatasetLoader(String url, Dataset dataset, Layout layout) {
     RANDOM
   }
 
+  public DatasetLoader(String url, Dataset dataset, Layout layout) {
+    this(url, dataset, layout, null);
+  }
+
+  static List<String> findCommittedLabels(String url, String prefix) throws SQLException {
+    try (Connection connection = SqlUrl.parse(url).connect()) {
+      String sql =
+          "SELECT DISTINCT label FROM system.loads WHERE state = 'committed' AND label LIKE ";
+      return Jdbc.queryStrings(connection, sql + Jdbc.quoteLiteral(prefix + "%"));
+    }
+  }
+
   /** Creates the tables unless they exist, and returns those that are still empty. */
   public List<Table> createTables() throws SQLException {
     try (Connection connection = SqlUrl.parse(url).connect()) {
       List<String> existing = findLoadedDataset(connection);
       if (existing.isEmpty()) {
-        createSchema(connection);
-        return dataset.workload().getTables();
+        try (Connection transaction = SqlUrl.parse(url).connect()) {
+          createSchema(transaction);
+          return dataset.workload().getTables();
+        } catch (SQLException error) {
+          // The loader of another shard may have created the tables meanwhile.
+          existing = findLoadedDataset(connection);
+          if (existing.isEmpty()) {
+            throw error;
+          }
+        }
       }
       if (!existing.getFirst().equals(getDescription())) {
         throw new TrivetException(
@@ -96,7 +120,7 @@ public record DatasetLoader(String url, Dataset dataset, Layout layout) {
                 url,
                 table.name(),
                 dataset.getFiles(table),
-                null,
+                labelPrefix == null ? null : labelPrefix + table.name(),
                 false,
                 FileOptions.DEFAULT,
                 threadCount))

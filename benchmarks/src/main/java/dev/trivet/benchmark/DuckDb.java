@@ -1,9 +1,12 @@
 package dev.trivet.benchmark;
 
+import static java.util.stream.Collectors.joining;
+
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 
 /** Embedded in-memory DuckDB databases. */
 public final class DuckDb {
@@ -26,6 +29,13 @@ public final class DuckDb {
     } catch (SQLException error) {
       throw new IllegalStateException("cannot start DuckDB", error);
     }
+  }
+
+  /** Returns a query for all rows of the Parquet {@code files}. */
+  static String formatScan(List<Path> files) {
+    return files.stream()
+        .map(Jdbc::quoteLiteral)
+        .collect(joining(", ", "FROM read_parquet([", "])"));
   }
 
   public static void writeParquet(Connection connection, String table, Path file)

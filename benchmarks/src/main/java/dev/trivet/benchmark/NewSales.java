@@ -5,7 +5,6 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.FileLoader;
 import dev.trivet.loader.FileOptions;
 import dev.trivet.loader.LoadRequest;
-import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -87,11 +86,6 @@ public record NewSales(SiltmarkWorkload workload, Dataset dataset) {
   }
 
   private static int countLoads(String url, String table) throws SQLException {
-    try (Connection connection = SqlUrl.parse(url).connect()) {
-      String sql =
-          "SELECT DISTINCT label FROM system.loads WHERE state = 'committed' AND label LIKE ";
-      return Jdbc.queryStrings(connection, sql + Jdbc.quoteLiteral(LABEL_PREFIX + table + "-%"))
-          .size();
-    }
+    return DatasetLoader.findCommittedLabels(url, LABEL_PREFIX + table + "-").size();
   }
 }

@@ -4,18 +4,14 @@ import static java.util.stream.Collectors.joining;
 
 import dev.trivet.benchmark.TrafficClient.Outcome;
 import dev.trivet.benchmark.Workload.Query;
-import dev.trivet.cluster.WorkloadDirectory;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -23,13 +19,13 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * <p>New sales fall in the last weeks only, and no join of these queries crosses a week. So a query
  * that has a file in {@code workload/merges} runs once on the early weeks, and for each snapshot on
- * the recent ones; that file merges both results. Any other query runs on all rows each time.
+ * the recent ones; that file merges both results. Any other query runs on all rows each time. For a
+ * sharded dataset, the early weeks are its {@link PartialResults}, and the recent ones are
+ * generated again.
  */
 public final class SnapshotReference implements AutoCloseable {
   /** The recent weeks cover a multiple of this many loads, so that most runs split alike. */
   private static final int LOAD_COUNT_STEP = 128;
-
-  private static final Pattern OMISSION = Pattern.compile("-- The partial query omits: (.*)");
 
   /** For each table that is split, a row's week. */
   private static final Map<String, String> WEEK_EXPRESSIONS =
@@ -41,23 +37,46 @@ public final class SnapshotReference implements AutoCloseable {
 
   private final NewSales newSales;
   private final Dataset dataset;
+
+  /** The generated files, which include the recent weeks. */
+  private final Dataset baseFiles;
+
   private final Connection duckDb;
   private final int firstRecentWeek;
   private boolean hasRecentTables;
 
   /** Opens a reference for snapshots of up to {@code maxLoadCount} loads. */
-  public SnapshotReference(NewSales newSales, int maxLoadCount) throws SQLException {
+  public SnapshotReference(NewSales newSales, int maxLoadCount) throws IOException, SQLException {
     this.newSales = newSales;
     dataset = newSales.dataset();
-    duckDb = dataset.openDuckDb();
-    int coveredLoadCount = (maxLoadCount / LOAD_COUNT_STEP + 1) * LOAD_COUNT_STEP;
-    String sql =
-        "SELECT min(%s) FROM baskets WHERE basket_id >= (SELECT count(*) * %d // %d FROM baskets)"
-            .formatted(
-                WEEK_EXPRESSIONS.get("baskets"),
-                NewSales.SLICE_COUNT - coveredLoadCount,
-                NewSales.SLICE_COUNT);
-    firstRecentWeek = Integer.parseInt(Jdbc.queryStrings(duckDb, sql).getFirst());
+    PartialResults partialResults = dataset.partialResults();
+    if (partialResults == null) {
+      firstRecentWeek =
+          findFirstWeek(newSales, (maxLoadCount / LOAD_COUNT_STEP + 1) * LOAD_COUNT_STEP);
+      baseFiles = dataset;
+    } else {
+      firstRecentWeek = partialResults.findRangeStart(findFirstWeek(newSales, maxLoadCount + 1));
+      baseFiles =
+          Dataset.prepare(
+              new WeekRange(newSales.workload(), firstRecentWeek, WeekRange.WEEK_COUNT),
+              dataset.directory());
+    }
+    duckDb = baseFiles.openDuckDb();
+    QueryMerge.setVariables(duckDb);
+  }
+
+  /** Returns the earliest week of the first {@code loadCount} loads. */
+  private static int findFirstWeek(NewSales newSales, int loadCount) throws SQLException {
+    try (Connection generator = DuckDb.open(newSales.dataset().directory().resolve("spill"))) {
+      newSales.workload().defineViews(generator, 0, 1);
+      String sql =
+          "SELECT basket_count() * %d // %d * %d // basket_count()"
+              .formatted(
+                  Math.max(0, NewSales.SLICE_COUNT - loadCount),
+                  NewSales.SLICE_COUNT,
+                  WeekRange.WEEK_COUNT);
+      return Integer.parseInt(Jdbc.queryStrings(generator, sql).getFirst());
+    }
   }
 
   /** Returns the query's error, or how its answer differs from that of every allowed snapshot. */
@@ -79,14 +98,13 @@ public final class SnapshotReference implements AutoCloseable {
   }
 
   Answer getAnswer(Query query, int loadCount) throws IOException, SQLException {
-    Path mergeFile =
-        WorkloadDirectory.findDirectory().resolve("merges").resolve(query.name() + ".sql");
-    if (!Files.exists(mergeFile)) {
+    if (dataset.partialResults() == null && !QueryMerge.isDefined(query)) {
       return computeUnsplitAnswer(query, loadCount);
     }
-    String merge = WorkloadFiles.readText(mergeFile);
+    QueryMerge merge = QueryMerge.readMerge(query);
     Path file =
-        dataset.getCacheFile(new Query(query.name(), loadCount + merge + query.sql()), ".json");
+        dataset.getCacheFile(
+            new Query(query.name(), loadCount + merge.mergeSql() + query.sql()), ".json");
     FileCache.createOnce(
         file,
         partial -> JsonMapper.shared().writeValue(partial, mergeAnswer(query, merge, loadCount)));
@@ -101,35 +119,31 @@ public final class SnapshotReference implements AutoCloseable {
     return dataset.getReferenceAnswer(new Query(query.name(), views + query.sql()));
   }
 
-  private Answer mergeAnswer(Query query, String merge, int loadCount)
+  private Answer mergeAnswer(Query query, QueryMerge merge, int loadCount)
       throws IOException, SQLException {
-    Matcher omission = OMISSION.matcher(merge);
-    String partialSql =
-        omission.find() ? query.sql().replaceAll(omission.group(1), "") : query.sql();
-    Path earlyFile = getEarlyResult(query.name(), partialSql);
+    List<Path> earlyFiles = getEarlyResults(query, merge);
     selectRecentWeeks(loadCount);
-    Jdbc.execute(
-        duckDb,
-        defineView(
-            "partials",
-            "(%s) UNION ALL FROM read_parquet(%s)"
-                .formatted(partialSql, Jdbc.quoteLiteral(earlyFile))));
-    return Answer.fetch(duckDb, merge);
+    return merge.mergeResults(duckDb, "(" + merge.partialSql() + ")" + formatUnion(earlyFiles));
   }
 
-  private Path getEarlyResult(String queryName, String partialSql)
+  private List<Path> getEarlyResults(Query query, QueryMerge merge)
       throws IOException, SQLException {
+    PartialResults partialResults = dataset.partialResults();
+    if (partialResults != null) {
+      return partialResults.listFiles(query, firstRecentWeek);
+    }
     Path file =
-        dataset.getCacheFile(new Query(queryName, firstRecentWeek + partialSql), ".parquet");
+        dataset.getCacheFile(
+            new Query(query.name(), firstRecentWeek + merge.partialSql()), ".parquet");
     FileCache.createOnce(
         file,
         partial -> {
           for (String table : WEEK_EXPRESSIONS.keySet()) {
             Jdbc.execute(duckDb, defineView(table, readWeeks(table, "<")));
           }
-          DuckDb.writeParquet(duckDb, "(" + partialSql + ")", partial);
+          merge.writePartialResult(duckDb, partial);
         });
-    return file;
+    return List.of(file);
   }
 
   private void selectRecentWeeks(int loadCount) throws SQLException {
@@ -150,16 +164,16 @@ public final class SnapshotReference implements AutoCloseable {
   }
 
   private String readBaseFiles(String table) {
-    return readFiles(Stream.of(dataset.directory().resolve(table).resolve("*.parquet")));
+    return DuckDb.formatScan(List.of(baseFiles.directory().resolve(table).resolve("*.parquet")));
   }
 
   private String readNewFiles(String table, int loadCount) {
-    Stream<Path> files = IntStream.range(0, loadCount).mapToObj(i -> newSales.getFile(table, i));
-    return loadCount == 0 ? "" : " UNION ALL " + readFiles(files);
+    return formatUnion(
+        IntStream.range(0, loadCount).mapToObj(i -> newSales.getFile(table, i)).toList());
   }
 
-  private static String readFiles(Stream<Path> files) {
-    return files.map(Jdbc::quoteLiteral).collect(joining(", ", "FROM read_parquet([", "])"));
+  private static String formatUnion(List<Path> files) {
+    return files.isEmpty() ? "" : " UNION ALL " + DuckDb.formatScan(files);
   }
 
   private static String defineView(String name, String sql) {

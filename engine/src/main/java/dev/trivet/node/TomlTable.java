@@ -72,6 +72,15 @@ public final class TomlTable {
     return hasKey(key) ? getLong(key, minimum, maximum) : defaultValue;
   }
 
+  public double getDouble(String key, long minimum, double defaultValue) {
+    Predicate<JsonNode> isValid =
+        value ->
+            value.isNumber() && Double.isFinite(value.asDouble()) && value.asDouble() >= minimum;
+    return hasKey(key)
+        ? getValue(key, isValid, "a number of at least " + minimum).asDouble()
+        : defaultValue;
+  }
+
   public boolean getBoolean(String key, boolean defaultValue) {
     return hasKey(key)
         ? getValue(key, JsonNode::isBoolean, "true or false").asBoolean()

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rackCount 0 if the nodes have no rack
  */
 public record Profile(
-    long timeFactor,
+    double timeFactor,
     int coordinatorCount,
     List<WorkerGroup> workerGroups,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int rackCount) {
@@ -44,7 +44,7 @@ public record Profile(
     }
   }
 
-  public Profile(long timeFactor, int coordinatorCount, List<WorkerGroup> workerGroups) {
+  public Profile(double timeFactor, int coordinatorCount, List<WorkerGroup> workerGroups) {
     this(timeFactor, coordinatorCount, workerGroups, 0);
   }
 
@@ -53,7 +53,7 @@ public record Profile(
     TomlTable table = TomlTable.read(file);
     Profile profile =
         new Profile(
-            table.getLong("time_factor", 1, Long.MAX_VALUE, 1),
+            table.getDouble("time_factor", 1, 1),
             (int) table.getLong("coordinator_count", 1, MAX_COORDINATOR_COUNT, 3),
             table.getTables("workers").stream().map(WorkerGroup::read).toList(),
             (int) table.getLong("rack_count", 1, MAX_WORKER_COUNT, 0));

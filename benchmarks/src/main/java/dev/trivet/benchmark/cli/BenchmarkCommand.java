@@ -39,6 +39,7 @@ import picocli.CommandLine.Spec;
       DifferentialCommand.class,
       SqlLogicTestCommand.class,
       ScaleCommand.class,
+      LoadShardCommand.class,
       RecoveryCommand.class,
       FaultsCommand.class,
       LargeStatementsCommand.class,

@@ -129,6 +129,12 @@ final class BenchmarkOptions {
           "Where generated files and reference answers are kept. Default: ~/.cache/trivet.")
   Path cacheDirectory = FileCache.DEFAULT_DIRECTORY;
 
+  @Option(
+      names = "--sharded",
+      description =
+          "Use the data that load-shard has loaded, and its partial results as the reference. For queries and load.")
+  boolean isSharded;
+
   Profile readProfile() {
     return Profile.read(WorkloadDirectory.findProfile(profile));
   }
@@ -207,10 +213,13 @@ final class BenchmarkOptions {
       throws IOException, SQLException {
     LoadBenchmark.Options options =
         traffic.createOptions(
-            (double) readProfile().timeFactor(), warmupCount, runCount, getSessionSettings());
+            readProfile().timeFactor(), warmupCount, runCount, getSessionSettings());
     validate();
+    if (isSharded && !options.adHocQueries().isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "--sharded excludes --ad-hoc-directory");
+    }
     List<Workload.Query> queries = selectQueries(workload);
-    Dataset dataset = Dataset.prepare(workload, cacheDirectory);
+    Dataset dataset = openDataset(workload);
     LoadBenchmark benchmark =
         new LoadBenchmark(new NewSales(workload, dataset), queries, options, getOutput());
     runOnModifiedCluster(
@@ -306,7 +315,7 @@ final class BenchmarkOptions {
     List<Workload.Query> queries = selectQueries(workload);
     long startNanos = System.nanoTime();
     getOutput().println("preparing data and reference answers in " + cacheDirectory);
-    Dataset dataset = Dataset.prepare(workload, cacheDirectory);
+    Dataset dataset = openDataset(workload);
     for (Workload.Query query : queries) {
       dataset.getReferenceAnswer(query);
     }
@@ -314,10 +323,31 @@ final class BenchmarkOptions {
     return dataset;
   }
 
+  private Dataset openDataset(Workload workload) throws IOException, SQLException {
+    if (!isSharded) {
+      return Dataset.prepare(workload, cacheDirectory);
+    }
+    if (workload instanceof SiltmarkWorkload siltmark
+        && List.of("queries", "load").contains(spec.name())
+        && !comparesDuckDb
+        && !comparesParquet) {
+      return Dataset.openSharded(siltmark, cacheDirectory);
+    }
+    throw new ParameterException(
+        spec.commandLine(),
+        "--sharded needs the subcommand queries or load and the workload siltmark, and excludes --compare-duckdb and --compare-parquet");
+  }
+
   private void load(String clusterUrl, Dataset dataset, Consumer<Boolean> throttleSwitch)
       throws SQLException {
     DatasetLoader loader = new DatasetLoader(clusterUrl, dataset, layout);
     List<Workload.Table> emptyTables = loader.createTables();
+    if (isSharded && !emptyTables.isEmpty()) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--sharded needs loaded tables, but %s is empty; run \"trivet benchmark load-shard\" first"
+              .formatted(emptyTables.getFirst().name()));
+    }
     if (!emptyTables.isEmpty()) {
       throttleSwitch.accept(false);
       long startNanos = System.nanoTime();

@@ -110,7 +110,7 @@ final class RecoveryCommand implements Callable<Integer> {
             leaderTrialCount,
             trafficSeed,
             options.warmupCount,
-            (double) options.readProfile().timeFactor(),
+            options.readProfile().timeFactor(),
             options.settings);
     if (!scenarios.isEmpty()) {
       return measureScenarios(workload, dataset, trials) ? 0 : 1;
