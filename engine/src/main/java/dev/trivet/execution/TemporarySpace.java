@@ -31,7 +31,11 @@ public final class TemporarySpace {
 
   final SpillBuffers buffers;
   private final List<Disk> disks;
-  private final long limitBytes;
+  private volatile long limitBytes;
+
+  /** The node's space, if this is the part of one query. It decides which disk takes a file. */
+  private final @Nullable TemporarySpace parent;
+
   private final long[] writtenBytes;
   private final AtomicLong nextFileNumber = new AtomicLong();
   private final AtomicLong usedBytes = new AtomicLong();
@@ -53,10 +57,31 @@ public final class TemporarySpace {
   public TemporarySpace(List<Disk> disks, MemoryPool pool, long limitBytes) {
     this.disks = disks;
     this.limitBytes = limitBytes;
+    parent = null;
     writtenBytes = new long[disks.size()];
     diskFreeBytes = new long[disks.size()];
     buffers = new SpillBuffers(disks, pool);
     disks.forEach(disk -> runCleanup(() -> disk.deleteDirectory(DIRECTORY)));
+  }
+
+  private TemporarySpace(TemporarySpace parent) {
+    this.parent = parent;
+    disks = parent.disks;
+    limitBytes = Long.MAX_VALUE;
+    writtenBytes = parent.writtenBytes;
+    diskFreeBytes = parent.diskFreeBytes;
+    buffers = parent.buffers;
+  }
+
+  /** Returns a space for one query, whose files also count against this one's limit. */
+  public TemporarySpace createQuerySpace() {
+    return new TemporarySpace(this);
+  }
+
+  /** Sets the limit of a query's space, and returns that space. */
+  public TemporarySpace applyLimit(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+    return this;
   }
 
   /** Makes the files leave a gigabyte of {@code freeBytes}, or at least as much as they take. */
@@ -78,6 +103,9 @@ public final class TemporarySpace {
    * nearly full disk is chosen only if no other has more free space.
    */
   synchronized int chooseDisk(long[] storeBytes, long byteCount) {
+    if (parent != null) {
+      return parent.chooseDisk(storeBytes, byteCount);
+    }
     int best = 0;
     if (disks.size() > 1) {
       updateFreeBytes(byteCount);
@@ -108,6 +136,9 @@ public final class TemporarySpace {
 
   /** Creates a file on disk {@code diskIndex} or, if that disk has failed, on another. */
   File createFile(int diskIndex) {
+    if (parent != null) {
+      return parent.createFile(diskIndex);
+    }
     String name = DIRECTORY + "/" + nextFileNumber.incrementAndGet();
     for (int attempt = 1; ; attempt++) {
       Disk disk = disks.get((diskIndex + attempt - 1) % disks.size());
@@ -122,11 +153,28 @@ public final class TemporarySpace {
   }
 
   /** Runs {@code submission}, whose disk requests no other temporary file's may come between. */
-  synchronized void submitRun(Runnable submission) {
-    submission.run();
+  void submitRun(Runnable submission) {
+    synchronized (parent == null ? this : parent) {
+      submission.run();
+    }
   }
 
   void reserveBytes(long byteCount) {
+    if (parent == null) {
+      reserveNodeBytes(byteCount);
+      return;
+    }
+    parent.reserveNodeBytes(byteCount);
+    if (usedBytes.addAndGet(byteCount) > limitBytes) {
+      releaseBytes(byteCount);
+      throw new TrivetException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "the query's temporary files on one node exceed trivet.max_temporary_bytes = "
+              + limitBytes);
+    }
+  }
+
+  private void reserveNodeBytes(long byteCount) {
     long totalBytes = usedBytes.addAndGet(byteCount);
     if (totalBytes % FREE_SPACE_CHECK_BYTES < byteCount
         && catalogFreeBytes.getAsLong() < Math.min(CATALOG_HEADROOM_BYTES, totalBytes)) {
@@ -145,6 +193,9 @@ public final class TemporarySpace {
   }
 
   void releaseBytes(long byteCount) {
+    if (parent != null) {
+      parent.releaseBytes(byteCount);
+    }
     usedBytes.addAndGet(-byteCount);
   }
 

@@ -18,7 +18,8 @@ public record ExecutionOptions(
     boolean sharesFairly,
     int minDirectBlockBytes,
     Compression exchangeCompression,
-    RuntimeChoices choices) {
+    RuntimeChoices choices,
+    UserLimits limits) {
   /** Whether exchanges compress their blocks. */
   public enum Compression {
     /** If the plan is predicted to wait for its links; see journal/exchange-compression.md. */
@@ -41,7 +42,8 @@ public record ExecutionOptions(
           false,
           DEFAULT_MIN_DIRECT_BLOCK_BYTES,
           Compression.AUTO,
-          RuntimeChoices.DEFAULT);
+          RuntimeChoices.DEFAULT,
+          UserLimits.NONE);
 
   public ExecutionOptions limitGrant(long maxGrantBytes) {
     return new ExecutionOptions(
@@ -51,10 +53,11 @@ public record ExecutionOptions(
         sharesFairly,
         minDirectBlockBytes,
         exchangeCompression,
-        choices);
+        choices,
+        limits);
   }
 
   public long getGrantBytes() {
-    return memoryBytes == 0 ? Long.MAX_VALUE : memoryBytes;
+    return Math.min(limits.maxMemoryBytes(), memoryBytes == 0 ? Long.MAX_VALUE : memoryBytes);
   }
 }

@@ -99,16 +99,24 @@ public record NodeConfig(
    *
    * @param workerCount the number of workers that must register before buckets are placed
    * @param adminUser the superuser that a new catalog gets, with the password in the file
+   * @param historyInterval the time between the batches of the query history; zero for no timer
    */
   public record CoordinatorOptions(
-      int sqlPort, int webPort, int workerCount, String adminUser, Path adminPasswordFile) {
+      int sqlPort,
+      int webPort,
+      int workerCount,
+      String adminUser,
+      Path adminPasswordFile,
+      Duration historyInterval) {
     private static CoordinatorOptions read(TomlTable table) {
       return new CoordinatorOptions(
           (int) table.getLong("sql_port", 0, MAX_PORT, 5432),
           (int) table.getLong("web_port", 0, MAX_PORT, 8432),
           (int) table.getLong("worker_count", 1, MAX_WORKER_COUNT),
           table.getString("admin_user", "trivet"),
-          table.getPath("admin_password_file"));
+          table.getPath("admin_password_file"),
+          Duration.ofMillis(
+              table.getLong("query_history_interval_millis", 0, Integer.MAX_VALUE, 30_000)));
     }
   }
 

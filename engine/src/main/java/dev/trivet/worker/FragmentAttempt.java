@@ -98,7 +98,7 @@ final class FragmentAttempt implements FragmentInputs {
     try (ExecutionContext context =
             new ExecutionContext(
                 grant,
-                worker.space,
+                query.space.applyLimit(request.options().limits().maxTemporaryBytes()),
                 worker.cpu,
                 account,
                 batchRowCount,

@@ -40,7 +40,7 @@ final class WorkerQuery {
   final String coordinatorId;
   final RetainedTables retainedTables;
 
-  private final TemporarySpace space;
+  final TemporarySpace space;
   private final MemoryPool memoryPool;
   private final Map<Long, Attempt> attempts = new HashMap<>();
   private final List<IoAccount> accounts = new ArrayList<>();
@@ -49,7 +49,7 @@ final class WorkerQuery {
 
   WorkerQuery(String coordinatorId, TemporarySpace space, MemoryPool memoryPool) {
     this.coordinatorId = coordinatorId;
-    this.space = space;
+    this.space = space.createQuerySpace();
     this.memoryPool = memoryPool;
     retainedTables = new RetainedTables(memoryPool);
   }

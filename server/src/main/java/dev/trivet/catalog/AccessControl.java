@@ -96,7 +96,8 @@ public final class AccessControl {
   /** {@code roleId} may be {@link ObjectIds#PUBLIC_ROLE}. */
   public boolean hasPrivilege(long roleId, CatalogObject object, Privilege privilege) {
     // REASSIGN OWNED and DROP OWNED reach the temporary relations of other sessions.
-    return (privilege == Privilege.OWN || !isOtherSessionObject(object))
+    return !object.isInternal()
+        && (privilege == Privilege.OWN || !isOtherSessionObject(object))
         && evaluateRule(
             roleId, object, (rights, version) -> rights.hasPrivilege(version, privilege));
   }
@@ -138,6 +139,30 @@ public final class AccessControl {
    */
   public boolean canReadAllTables() {
     return role.allTables() || isSuperuser();
+  }
+
+  /** Returns the only user whose statements the role may see, or nothing if it may see all. */
+  public Optional<Long> findVisibleUserId() {
+    return isSuperuser() ? Optional.empty() : Optional.of(sessionUser.id());
+  }
+
+  /** Returns whether {@code pg_stat_activity} shows what the sessions of {@code userId} do. */
+  public boolean canObserveSessions(long userId) {
+    return inheritsRole(userId) || inheritsRole(ObjectIds.READ_ALL_STATS);
+  }
+
+  /** Throws unless the role may cancel the statements and end the sessions of {@code userId}. */
+  public void checkSignal(long userId, String functionName) {
+    if (states.latest.findRole(userId).filter(User::superuser).isPresent() && !isSuperuser()) {
+      throw createDenial(
+          "permission denied for %s: only a superuser may signal the session of a superuser"
+              .formatted(functionName));
+    }
+    if (!inheritsRole(userId) && !inheritsRole(ObjectIds.SIGNAL_BACKEND)) {
+      throw createDenial(
+          "permission denied for %s: it needs the privileges of the session's user or of pg_signal_backend"
+              .formatted(functionName));
+    }
   }
 
   /**
@@ -237,6 +262,11 @@ public final class AccessControl {
       addCommitCheck(
           new Precondition.RetainedPrivilege(sessionUser.id(), role.id(), Privilege.MEMBER));
     }
+  }
+
+  private boolean inheritsRole(long roleId) {
+    return isSuperuser()
+        || evaluateRule(role.id(), role, (rights, _) -> rights.inheritsRole(roleId));
   }
 
   private boolean isReadOnly(User user) {

@@ -266,6 +266,10 @@ final class CatalogEditor {
 
   private void dropTable(Table table, boolean cascade) {
     objects.dropRelation(table, cascade);
+    if (table.isInternal()) {
+      loadHistory.removeIf(load -> load.tableId() == table.id());
+      runningLoads.values().removeIf(load -> load.tableId() == table.id());
+    }
     hasDeletedRows |= hasPermanentRows(table);
   }
 
@@ -306,9 +310,22 @@ final class CatalogEditor {
   }
 
   private void addToHistory(LoadRecord record) {
-    if (!isTemporary(record.tableId())) {
+    if (isInternal(record.tableId())) {
+      // A writer needs only its last commit, in case that had an unknown outcome.
+      if (record.state() == LoadRecord.State.COMMITTED) {
+        loadHistory.removeIf(
+            old ->
+                old.tableId() == record.tableId()
+                    && old.coordinatorId().equals(record.coordinatorId()));
+        loadHistory.add(record);
+      }
+    } else if (!isTemporary(record.tableId())) {
       loadHistory.add(record);
     }
+  }
+
+  private boolean isInternal(long tableId) {
+    return objects.findRelation(tableId).filter(CatalogObject::isInternal).isPresent();
   }
 
   private boolean isTemporary(long tableId) {

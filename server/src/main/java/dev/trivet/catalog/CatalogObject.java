@@ -19,6 +19,11 @@ public sealed interface CatalogObject permits Database, Schema, StoredRelation, 
     return properties().ownerId();
   }
 
+  /** Returns whether this stores the rows of a system table. No statement names or lists it. */
+  default boolean isInternal() {
+    return properties().schemaId() == ObjectIds.SYSTEM_SCHEMA;
+  }
+
   /** Returns the grants in effect, which are the initial ones until a GRANT or a REVOKE. */
   default Acl getAcl() {
     return Objects.requireNonNullElseGet(

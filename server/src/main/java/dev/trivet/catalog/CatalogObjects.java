@@ -37,7 +37,7 @@ public interface CatalogObjects {
     return findById(
         id,
         List.of(
-            List.of(database()),
+            List.of(database(), Schema.SYSTEM),
             database().schemas(),
             PredefinedRoles.ALL,
             users().values(),
@@ -78,8 +78,15 @@ public interface CatalogObjects {
         .or(() -> PredefinedRoles.ALL.stream().filter(role -> role.name().equals(name)).findAny());
   }
 
+  /** Returns the role and all of which it is a direct or indirect member, nearest first. */
+  default List<User> listMemberRoles(long roleId) {
+    return RoleRights.of(this, roleId).listMemberRoles();
+  }
+
   default Schema getSchema(StoredRelation relation) {
-    return database().findSchema(relation.getSchemaId()).orElseThrow();
+    return relation.isInternal()
+        ? Schema.SYSTEM
+        : database().findSchema(relation.getSchemaId()).orElseThrow();
   }
 
   /** Returns the queries of all kinds of views that name {@code relationId}, in order of key. */

@@ -277,7 +277,7 @@ final class ObjectEditor implements CatalogObjects {
 
   private void requireRoles(long ownerId, List<Acl.Grant> grants) {
     Stream.concat(Stream.of(ownerId), grants.stream().map(Acl.Grant::granteeId))
-        .filter(id -> id != ObjectIds.PUBLIC_ROLE)
+        .filter(id -> id != ObjectIds.PUBLIC_ROLE && id != ObjectIds.INTERNAL_ROLE)
         .distinct()
         .forEach(this::getRole);
   }

@@ -21,6 +21,9 @@ public final class ObjectIds {
   static final long READ_ALL_DATA = -105;
   static final long WRITE_ALL_DATA = -106;
   static final long INTERNAL_ROLE = -107;
+  static final long SYSTEM_SCHEMA = -120;
+  static final long READ_ALL_STATS = -121;
+  static final long SIGNAL_BACKEND = -122;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 

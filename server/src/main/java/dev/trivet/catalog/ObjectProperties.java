@@ -21,6 +21,10 @@ public record ObjectProperties(
   /** Those of a table or view that a catalog format before 6 stored. */
   public static final ObjectProperties LEGACY = of(ObjectIds.PUBLIC_SCHEMA, ObjectIds.LEGACY_OWNER);
 
+  /** Those of a table that {@linkplain CatalogObject#isInternal is internal}. */
+  public static final ObjectProperties INTERNAL =
+      of(ObjectIds.SYSTEM_SCHEMA, ObjectIds.INTERNAL_ROLE);
+
   public static ObjectProperties of(long schemaId, long ownerId) {
     return new ObjectProperties(schemaId, ownerId, null, null, Map.of());
   }

@@ -16,6 +16,8 @@ public final class PredefinedRoles {
           // READ WRITE, because a member may replace one of its views by a query of any table.
           User.createRole("pg_legacy_owner", ObjectIds.LEGACY_OWNER).withTableAccess(true, false),
           User.createRole("pg_read_all_data", ObjectIds.READ_ALL_DATA),
+          User.createRole("pg_read_all_stats", ObjectIds.READ_ALL_STATS),
+          User.createRole("pg_signal_backend", ObjectIds.SIGNAL_BACKEND),
           User.createRole("pg_write_all_data", ObjectIds.WRITE_ALL_DATA));
 
   private PredefinedRoles() {}

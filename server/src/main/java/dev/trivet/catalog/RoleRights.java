@@ -104,11 +104,15 @@ final class RoleRights {
     return memberRoles.containsKey(roleId);
   }
 
+  List<User> listMemberRoles() {
+    return List.copyOf(memberRoles.values());
+  }
+
   boolean isReadOnly() {
     return role.readOnly();
   }
 
-  private boolean inheritsRole(long roleId) {
+  boolean inheritsRole(long roleId) {
     return inheritedRoles.containsKey(roleId);
   }
 

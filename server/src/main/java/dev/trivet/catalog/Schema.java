@@ -21,6 +21,14 @@ public record Schema(
   public static final List<String> SYSTEM_NAMES =
       List.of(CATALOG_NAME, "information_schema", "system");
 
+  /** The schema of the {@linkplain CatalogObject#isInternal internal} tables. */
+  static final Schema SYSTEM =
+      new Schema(
+          ObjectIds.SYSTEM_SCHEMA,
+          "system",
+          ObjectProperties.of(ObjectIds.NONE, ObjectIds.INTERNAL_ROLE),
+          null);
+
   /** Its grants cover every role of its session. {@link AccessControl} excludes other sessions. */
   public static Schema createTemporary(long id, String coordinatorId) {
     return new Schema(

@@ -1,6 +1,8 @@
 package dev.trivet.catalog;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param allTables whether READ ONLY or READ WRITE gives it every relation without a grant
  * @param noInherit whether it needs SET ROLE to use the privileges of {@code memberships}
  * @param memberships the roles of which it is a direct member
+ * @param settings the values of ALTER ROLE ... SET, by name
  */
 public record User(
     String name,
@@ -25,7 +28,8 @@ public record User(
     boolean allTables,
     boolean noInherit,
     List<RoleGrant> memberships,
-    ObjectProperties properties)
+    ObjectProperties properties,
+    Map<String, String> settings)
     implements CatalogObject {
   private static final ObjectProperties INITIAL_PROPERTIES =
       ObjectProperties.of(ObjectIds.NONE, ObjectIds.NONE);
@@ -34,6 +38,7 @@ public record User(
   public record RoleGrant(long roleId, boolean adminOption) {}
 
   public User {
+    settings = Map.copyOf(Objects.requireNonNullElse(settings, Map.of()));
     id = ObjectIds.deriveId(id, ObjectKind.ROLE, name);
     // Before format 6 every role could read all tables, and every writer could drop them.
     if (properties == null) {
@@ -45,7 +50,8 @@ public record User(
 
   /** Returns a role that has no privilege and cannot log in. */
   public static User createRole(String name, long id) {
-    return new User(name, id, "", false, false, true, false, false, List.of(), INITIAL_PROPERTIES);
+    return new User(
+        name, id, "", false, false, true, false, false, List.of(), INITIAL_PROPERTIES, Map.of());
   }
 
   public static User createAdministrator(String name, String verifier) {
@@ -69,7 +75,8 @@ public record User(
         allTables,
         noInherit,
         memberships,
-        newProperties);
+        newProperties,
+        settings);
   }
 
   public User withLogin(String newVerifier, boolean newNoLogin) {
@@ -83,7 +90,8 @@ public record User(
         allTables,
         noInherit,
         memberships,
-        properties);
+        properties,
+        settings);
   }
 
   public User withAttributes(boolean newSuperuser, boolean newNoInherit) {
@@ -97,7 +105,8 @@ public record User(
         allTables,
         newNoInherit,
         memberships,
-        properties);
+        properties,
+        settings);
   }
 
   public User withTableAccess(boolean newAllTables, boolean newReadOnly) {
@@ -111,7 +120,23 @@ public record User(
         newAllTables,
         noInherit,
         memberships,
-        properties);
+        properties,
+        settings);
+  }
+
+  public User withSettings(Map<String, String> newSettings) {
+    return new User(
+        name,
+        id,
+        verifier,
+        superuser,
+        readOnly,
+        noLogin,
+        allTables,
+        noInherit,
+        memberships,
+        properties,
+        newSettings);
   }
 
   public Optional<RoleGrant> findMembership(long roleId) {
@@ -126,6 +151,16 @@ public record User(
                 Stream.ofNullable(replacement))
             .toList();
     return new User(
-        name, id, verifier, superuser, readOnly, noLogin, allTables, noInherit, grants, properties);
+        name,
+        id,
+        verifier,
+        superuser,
+        readOnly,
+        noLogin,
+        allTables,
+        noInherit,
+        grants,
+        properties,
+        settings);
   }
 }

@@ -12,7 +12,8 @@ public final class CatalogRow {
   /** Sets a column to the value that the text of {@code value} denotes. Null has no effect. */
   public CatalogRow setValue(String columnName, @Nullable Object value) {
     if (value != null) {
-      values.put(columnName, value.toString());
+      // SQL text cannot hold a null character, but an error message or a login name can.
+      values.put(columnName, value.toString().replace('\0', '\uFFFD'));
     }
     return this;
   }

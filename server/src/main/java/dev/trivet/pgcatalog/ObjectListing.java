@@ -119,6 +119,7 @@ final class ObjectListing {
             CatalogDefinitions.TABLES.entrySet().stream()
                 .map(table -> describeSystemTable(table.getKey(), table.getValue())),
             source.getSnapshot().getTables().stream()
+                .filter(table -> !table.isInternal())
                 .map(table -> describeStoredRelation(table, table.layout()::columns)),
             source.getSnapshot().getViews().stream()
                 .map(view -> describeStoredRelation(view, () -> getViewColumns(view))))

@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** The system tables and catalog functions, as one statement sees them. */
 public record PgCatalog(CatalogSource source) implements VirtualTables {
 
+  private static final String HISTORY_TABLE = "system.query_history";
+
   /** They do not describe the catalog, and an operator needs them while it may be old. */
   private static final Set<String> MONITORING_TABLES =
       Set.of(
@@ -27,12 +30,25 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
           "worker_usage",
           "queries",
           "query_operators",
+          "pg_stat_activity",
           "pg_settings");
 
   @Override
   public Optional<VirtualTable> findTable(String schema, String name) {
     return Optional.ofNullable(CatalogDefinitions.TABLES.get(schema + "." + name))
         .map(columns -> createTable(columns, () -> getRows(schema, name)));
+  }
+
+  /** Returns {@code rows} with the columns and types of {@code system.query_history}. */
+  public static VirtualTable createHistoryTable(Supplier<Stream<CatalogRow>> rows) {
+    return createTable(Objects.requireNonNull(CatalogDefinitions.TABLES.get(HISTORY_TABLE)), rows);
+  }
+
+  @Override
+  public Optional<StoredRows> findStoredRows(String schema, String name) {
+    return HISTORY_TABLE.equals(schema + "." + name)
+        ? Optional.of(source.getHistoryRows())
+        : Optional.empty();
   }
 
   @Override

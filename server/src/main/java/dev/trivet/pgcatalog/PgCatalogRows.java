@@ -14,6 +14,7 @@ import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,9 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
                   ObjectKind.VIEW,
                   ObjectKind.MATERIALIZED_VIEW));
       case "pg_shdescription" -> describeComments(Set.of(ObjectKind.DATABASE, ObjectKind.ROLE));
+      case "pg_stat_activity" ->
+          source.getActivityRows(
+              userId -> objects.getState().findRole(userId).map(_ -> objects.getOid(userId)));
       case "pg_settings" -> source.getSettingRows();
       case "pg_tables" -> describeRelations(ObjectKind.TABLE, "tablename", "tableowner");
       case "pg_views" -> describeRelations(ObjectKind.VIEW, "viewname", "viewowner");
@@ -153,9 +157,26 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
         .setValue("rolcanlogin", !user.noLogin())
         .setValue("rolreadonly", user.readOnly())
         .setValue("rolalltables", user.allTables())
+        .setValue("rolconfig", formatSettings(user))
+        .setValue("useconfig", formatSettings(user))
         .setValue("usesysid", oid)
         .setValue("usename", user.name())
         .setValue("usesuper", user.superuser());
+  }
+
+  /** Returns the text of an array of {@code name=value}, or null if the role has no setting. */
+  private static @Nullable String formatSettings(User role) {
+    return role.settings().isEmpty()
+        ? null
+        : role.settings().entrySet().stream()
+            .map(setting -> setting.getKey() + "=" + setting.getValue())
+            .sorted()
+            .map(
+                item ->
+                    item.matches("[^\\s\",\\\\{}]*")
+                        ? item
+                        : '"' + item.replaceAll("[\"\\\\]", "\\\\$0") + '"')
+            .collect(Collectors.joining(",", "{", "}"));
   }
 
   private Stream<CatalogRow> describeMemberships(User member) {

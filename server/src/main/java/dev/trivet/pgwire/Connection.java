@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -199,6 +200,10 @@ final class Connection {
         LOG.error("Session {} had an internal error", session.getProcessId(), failure);
       }
       session.abortTransaction();
+      Optional<TrivetException> termination = session.findTermination();
+      if (termination.isPresent()) {
+        throw termination.get();
+      }
       writer.sendError("ERROR", error);
       writer.flush();
       return false;
@@ -214,6 +219,7 @@ final class Connection {
                 writer.sendParameterStatus(name, value);
               }
             });
+    session.markIdle();
     writer.sendReadyForQuery(session.getTransactionStatus());
     isIdle = true;
   }

@@ -41,12 +41,29 @@ record Handshake(
       writer.sendNegotiateProtocolVersion(protocolOptions);
     }
     StartupParameters parameters = StartupParameters.parse(startup.parameters());
-    User user = authenticate(parameters.userName());
-    return Optional.of(
-        sessions.openSession(user, parameters.databaseName(), parameters.settings(), writer));
+    User user = authenticate(parameters);
+    try {
+      return Optional.of(
+          sessions.openSession(user, parameters.databaseName(), parameters.settings(), writer));
+    } catch (TrivetException error) {
+      throw recordFailure(parameters, error);
+    }
   }
 
-  private User authenticate(String userName) {
+  /** An attempt that the throttle refuses is not recorded, so guesses cannot flood the history. */
+  private TrivetException recordFailure(StartupParameters parameters, TrivetException error) {
+    sessions
+        .getQueryHistory()
+        .recordFailedLogin(
+            parameters.userName(),
+            parameters.settings().getOrDefault("application_name", ""),
+            clientAddress,
+            error);
+    return error;
+  }
+
+  private User authenticate(StartupParameters parameters) {
+    String userName = parameters.userName();
     writer.sendSaslMechanism(ScramExchange.MECHANISM);
     MessageParser initialResponse = new MessageParser(Unpooled.wrappedBuffer(takeSaslResponse()));
     String mechanism = initialResponse.readString();
@@ -62,9 +79,11 @@ record Handshake(
     Optional<String> serverFinal = exchange.verifyProof(new String(takeSaslResponse(), UTF_8));
     throttle.recordAttempt(clientAddress, userName, serverFinal.isPresent());
     if (serverFinal.isEmpty()) {
-      throw new TrivetException(
-          SqlState.INVALID_PASSWORD,
-          "password authentication failed for user \"" + userName + "\"");
+      throw recordFailure(
+          parameters,
+          new TrivetException(
+              SqlState.INVALID_PASSWORD,
+              "password authentication failed for user \"" + userName + "\""));
     }
     writer.sendSaslSuccess(serverFinal.get());
     return user.orElseThrow();

@@ -1,10 +1,11 @@
 package dev.trivet.pgwire;
 
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,10 +19,12 @@ final class MessageQueue {
   /** How long the statements that precede a Terminate message may outlive the connection. */
   private static final long TERMINATE_GRACE_MILLIS = 1000;
 
+  private static final long FATAL_GRACE_MILLIS = 5000;
+
   private record Entry(FrontendMessage message, int sizeBytes, Runnable releaser) {}
 
   private final Channel channel;
-  private final Queue<Entry> entries = new ArrayDeque<>();
+  private final Deque<Entry> entries = new ArrayDeque<>();
   private Runnable takenReleaser = () -> {};
   private long queuedBytes;
   private long takenCount;
@@ -65,6 +68,18 @@ final class MessageQueue {
               .eventLoop()
               .schedule(disconnectListener, TERMINATE_GRACE_MILLIS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  /**
+   * Makes {@code error} the next message. The channel closes soon in any case, because a client
+   * that reads nothing can keep the connection's thread from taking it.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a failed close.
+  synchronized void failConnection(TrivetException error) {
+    entries.addFirst(new Entry(new FrontendMessage.Fatal(error), 0, () -> {}));
+    notifyAll();
+    Runnable closeChannel = channel::close;
+    var _ = channel.eventLoop().schedule(closeChannel, FATAL_GRACE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   synchronized long getTakenCount() {

@@ -16,7 +16,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
@@ -110,10 +109,12 @@ public final class PgServer implements AutoCloseable {
       Channel channel, MessageQueue queue, MessageDecoder decoder, Future<?> handshakeTimeout) {
     MessageWriter writer = new MessageWriter(new MessageBuffer(channel), queue);
     try {
+      InetSocketAddress clientAddress = (InetSocketAddress) channel.remoteAddress();
       Optional<Session> login;
       try {
-        InetAddress clientAddress = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-        login = new Handshake(queue, writer, sessions, loginThrottle, clientAddress).run();
+
+        login =
+            new Handshake(queue, writer, sessions, loginThrottle, clientAddress.getAddress()).run();
       } finally {
         handshakes.remove(channel);
         handshakeTimeout.cancel(false);
@@ -123,6 +124,7 @@ public final class PgServer implements AutoCloseable {
             DisconnectProbe _ = new DisconnectProbe(channel, queue)) {
           decoder.allowLargeMessages(session.getMemory());
           queue.setDisconnectListener(session::terminate);
+          session.attachConnection(clientAddress, queue::failConnection);
           new Connection(queue, writer, session).run();
         }
       }

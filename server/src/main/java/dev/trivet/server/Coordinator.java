@@ -35,6 +35,7 @@ import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
+import dev.trivet.session.monitoring.HistoryService;
 import dev.trivet.session.monitoring.RackWarnings;
 import dev.trivet.web.WebServer;
 import io.netty.handler.ssl.SslContext;
@@ -133,7 +134,14 @@ public final class Coordinator implements AutoCloseable {
     node.addService(
         new WebServer(
             new InetSocketAddress(config.listenHost(), options.webPort()), sessions, tlsContext));
-    node.setDrainAction(sessions::drainSessions);
+    node.addService(
+        new HistoryService(
+            sessions.getServices(), sessions.getQueryHistory(), options.historyInterval()));
+    node.setDrainAction(
+        () -> {
+          sessions.drainSessions();
+          HistoryService.flushCoordinators(sessions.getServices());
+        });
     transport.register(GetStatus.class, _ -> getStatus());
     transport.register(
         GetPlacementWarnings.class,

@@ -5,6 +5,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +20,8 @@ final class Cancellation {
     USER_REQUEST("user request"),
     REVOCATION("revoked access"),
     TIMEOUT("statement timeout"),
-    DISCONNECT("client disconnect");
+    DISCONNECT("client disconnect"),
+    TERMINATION("administrator command");
 
     private final String description;
 
@@ -36,7 +38,7 @@ final class Cancellation {
 
   private final ScheduledExecutorService timer;
   private @Nullable Run current;
-  private boolean disconnected;
+  private @Nullable Reason finalReason;
   private boolean hasPendingRequest;
 
   Cancellation(ScheduledExecutorService timer) {
@@ -72,16 +74,24 @@ final class Cancellation {
   }
 
   /**
-   * Cancels the running statement, if any. After a disconnect, no other statement starts. A
-   * statement is parsed and executed in separate runs, so a user's request also fails every later
-   * run until {@link #discardRequest}.
+   * Cancels the running statement, if any. After a disconnect or termination, no other statement
+   * starts. A statement is parsed and executed in separate runs, so a user's request also fails
+   * every later run until {@link #discardRequest}.
    */
   synchronized void cancel(Reason reason) {
-    disconnected |= reason == Reason.DISCONNECT;
+    if (reason == Reason.DISCONNECT || reason == Reason.TERMINATION) {
+      finalReason = reason;
+    }
     hasPendingRequest |= reason == Reason.USER_REQUEST;
     if (current != null) {
       interruptRun(current, reason);
     }
+  }
+
+  synchronized Optional<TrivetException> findTermination() {
+    return finalReason == Reason.TERMINATION
+        ? Optional.of(createError(Reason.TERMINATION))
+        : Optional.empty();
   }
 
   synchronized void discardRequest() {
@@ -89,8 +99,8 @@ final class Cancellation {
   }
 
   private synchronized Run beginRun() {
-    if (disconnected) {
-      throw createError(Reason.DISCONNECT);
+    if (finalReason != null) {
+      throw createError(finalReason);
     }
     if (hasPendingRequest) {
       throw createError(Reason.USER_REQUEST);
@@ -129,7 +139,10 @@ final class Cancellation {
   }
 
   private static TrivetException createError(Reason reason) {
-    return new TrivetException(
-        SqlState.QUERY_CANCELED, "canceling statement due to " + reason.description);
+    return reason == Reason.TERMINATION
+        ? new TrivetException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to " + reason.description)
+        : new TrivetException(
+            SqlState.QUERY_CANCELED, "canceling statement due to " + reason.description);
   }
 }

@@ -6,6 +6,7 @@ import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.session.monitoring.QueryRecord;
+import dev.trivet.session.monitoring.SessionActivity;
 import dev.trivet.session.result.Result;
 import dev.trivet.session.result.ResultColumn;
 import dev.trivet.session.result.RowCursor;
@@ -16,13 +17,16 @@ import dev.trivet.session.statement.StatementExecutor;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.ParsedStatement;
 import dev.trivet.sql.parser.SqlParser;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,7 @@ public final class Session implements AutoCloseable {
   private final Cancellation cancellation;
   private volatile boolean beganWithAccess;
   private final StatementExecutor executor;
+  private volatile Consumer<TrivetException> disconnector = _ -> {};
 
   /** The time that the current statement has spent in its earlier messages. */
   private Duration usedTime = Duration.ZERO;
@@ -115,7 +120,7 @@ public final class Session implements AutoCloseable {
       for (int i = 0; i < statements.size(); i++) {
         ParsedStatement statement = statements.get(i);
         boolean isLast = i == statements.size() - 1;
-        runExecution(statement.text(), record -> executeSimple(statement, isLast, record));
+        runExecution(statement, false, record -> executeSimple(statement, isLast, record));
       }
     }
   }
@@ -180,7 +185,9 @@ public final class Session implements AutoCloseable {
     executor.checkTransactionStatus(statement.statement());
     new SettingChanges(state).warnOutsideBlock(statement.statement());
     runExecution(
-        statement.text(), record -> advancePortal(executor.beginPortalRun(name), rowLimit, record));
+        statement,
+        state.objects().getPortal(name).getResult() != null,
+        record -> advancePortal(executor.beginPortalRun(name), rowLimit, record));
   }
 
   public void closePortal(String name) {
@@ -220,15 +227,40 @@ public final class Session implements AutoCloseable {
     cancellation.cancel(Cancellation.Reason.DISCONNECT);
   }
 
+  /** {@code newDisconnector} ends the connection with an error, from any thread. */
+  public void attachConnection(
+      InetSocketAddress address, Consumer<TrivetException> newDisconnector) {
+    state.activity().setClient(address);
+    disconnector = newDisconnector;
+  }
+
+  /** Cancels the running statement, and ends the connection. Any thread may call it. */
+  public void disconnectClient() {
+    cancellation.cancel(Cancellation.Reason.TERMINATION);
+    findTermination().ifPresent(disconnector);
+  }
+
+  /** Returns the error with which the connection must end, after {@link #disconnectClient}. */
+  public Optional<TrivetException> findTermination() {
+    return cancellation.findTermination();
+  }
+
+  /** Records that the session waits for its client's next request. */
+  public void markIdle() {
+    state.activity().recordIdleState(state);
+  }
+
+  /** Returns nothing during the login. Any thread may call it. */
+  public Optional<SessionActivity> findActivity() {
+    return state.activity().findActivity();
+  }
+
   @Override
   public void close() {
     try {
       finishRolledBackRecord();
-      state.objects().closePortals();
-      state.transaction().rollback();
+      state.releaseResources();
     } finally {
-      state.temporarySchema().close();
-      state.memory().close();
       state.manager().removeSession(state.processId());
     }
   }
@@ -237,7 +269,8 @@ public final class Session implements AutoCloseable {
     return state.transaction().isOpen();
   }
 
-  void cancelStatement() {
+  /** Cancels the running statement, if any. Any thread may call it. */
+  public void cancelStatement() {
     cancellation.cancel(Cancellation.Reason.USER_REQUEST);
   }
 
@@ -329,16 +362,18 @@ public final class Session implements AutoCloseable {
 
   /**
    * Runs a statement up to its reply. Its record, and the portals that it advances, get the outcome
-   * that the client gets.
+   * that the client gets. A portal that {@code isResumed} is recorded again only if it fails.
    */
-  private void runExecution(String sql, Function<QueryRecord, Completion> execution) {
+  private void runExecution(
+      ParsedStatement statement, boolean isResumed, Function<QueryRecord, Completion> execution) {
     finishUncommittedRecord(null);
     if (hasExecuted) {
       usedTime = Duration.ZERO;
     }
     hasExecuted = true;
     state.accessLease().beginStatement();
-    QueryRecord record = new QueryRecord(state, sql);
+    QueryRecord record = new QueryRecord(state, statement);
+    state.activity().recordStatement(state, record.getRedactedText());
     AtomicReference<Completion> outcome = new AtomicReference<>();
     try {
       runLogged(record, () -> outcome.set(execution.apply(record)));
@@ -346,9 +381,10 @@ public final class Session implements AutoCloseable {
       state.objects().endPortalRuns(outcome.get() == null);
     }
     Completion completion = Objects.requireNonNull(outcome.get());
+    record.setTag(Objects.requireNonNullElse(completion.tag(), Result.SELECT));
     if (completion.awaitsCommit()) {
       uncommittedRecord = record;
-    } else {
+    } else if (!isResumed) {
       record.finish(null);
     }
     // The run has ended, so a late cancel request cannot turn the acknowledgment into an error.

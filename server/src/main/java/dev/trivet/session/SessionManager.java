@@ -8,17 +8,25 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.session.monitoring.ClusterQueries;
+import dev.trivet.session.monitoring.ClusterSessions;
+import dev.trivet.session.monitoring.QueryHistory;
 import dev.trivet.session.monitoring.QueryLog;
 import dev.trivet.session.result.Client;
+import dev.trivet.session.result.DetachedClient;
+import dev.trivet.session.setting.RoleLimits;
+import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.session.setting.Settings;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** The open sessions of one coordinator. Thread-safe. */
 public final class SessionManager implements AutoCloseable {
@@ -34,7 +42,9 @@ public final class SessionManager implements AutoCloseable {
 
   private final Services services;
   private final QueryLog queryLog;
+  private final QueryHistory queryHistory;
   private final ClusterQueries clusterQueries;
+  private final ClusterSessions clusterSessions;
   private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
   private final SessionMemory.Pool memoryPool =
       new SessionMemory.Pool(Runtime.getRuntime().maxMemory());
@@ -42,12 +52,16 @@ public final class SessionManager implements AutoCloseable {
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, Thread.ofVirtual().name("statement-timer").factory());
   private volatile boolean draining;
-  private int openedSessionCount;
+
+  /** Starts at random, so that a process id from before a restart hardly names a new session. */
+  private int sessionNumber = random.nextInt(1 << 20);
 
   public SessionManager(Services services) {
     this.services = services;
     queryLog = new QueryLog(services::createUniqueId);
+    queryHistory = new QueryHistory(services, queryLog);
     clusterQueries = new ClusterQueries(services, queryLog);
+    clusterSessions = new ClusterSessions(services, sessions);
     timer.setRemoveOnCancelPolicy(true);
     var _ =
         timer.scheduleWithFixedDelay(
@@ -62,8 +76,16 @@ public final class SessionManager implements AutoCloseable {
     return queryLog;
   }
 
+  public QueryHistory getQueryHistory() {
+    return queryHistory;
+  }
+
   public ClusterQueries getClusterQueries() {
     return clusterQueries;
+  }
+
+  public ClusterSessions getClusterSessions() {
+    return clusterSessions;
   }
 
   public int getSessionCount() {
@@ -94,15 +116,40 @@ public final class SessionManager implements AutoCloseable {
             "the password of user \"%s\" changed during the login".formatted(user.name()));
       }
       AccessControl.ofUser(snapshot.getState(), user).checkConnect();
+      SequencedMap<String, String> loginValues = new LinkedHashMap<>(user.settings());
+      loginValues
+          .keySet()
+          .removeIf(name -> RoleLimits.isLimit(SettingDefinitions.getSetting(name)));
+      settingValues.forEach(loginValues::putLast);
       Settings settings =
           new Settings(
               user.name(),
-              settingValues,
+              loginValues,
               roleName ->
                   login
                       .createAccess(AccessControl.States.of(snapshot.getState()), roleName, _ -> {})
                       .isSuperuser());
+      settings.updateLimits(snapshot.getState().listMemberRoles(user.id()));
       return registerSession(login, user.superuser(), settings, client);
+    }
+  }
+
+  /**
+   * Passes {@code query} the state of a session of {@code authenticatedUser} that has no client. It
+   * is not listed or counted, and its transaction is rolled back.
+   */
+  public <T> T runDetached(User authenticatedUser, Function<SessionState, T> query) {
+    SessionState state =
+        SessionState.create(
+            this,
+            0,
+            new Login(authenticatedUser.name(), authenticatedUser.id(), 0),
+            new Settings(authenticatedUser.name(), Map.of(), _ -> authenticatedUser.superuser()),
+            new DetachedClient());
+    try {
+      return query.apply(state);
+    } finally {
+      state.releaseResources();
     }
   }
 
@@ -162,7 +209,7 @@ public final class SessionManager implements AutoCloseable {
           "too many clients: the limit is %d on each coordinator, and only superusers get the last %d"
               .formatted(MAX_SESSION_COUNT, RESERVED_SESSION_COUNT));
     }
-    int processId = (int) services.createUniqueId(++openedSessionCount);
+    int processId = (int) services.createUniqueId(++sessionNumber);
     Session session =
         new Session(
             SessionState.create(this, processId, login, settings, client), random.nextInt());

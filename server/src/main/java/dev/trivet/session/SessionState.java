@@ -5,6 +5,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.session.definition.TemporarySchema;
+import dev.trivet.session.monitoring.ActivityTracker;
 import dev.trivet.session.result.Client;
 import dev.trivet.session.setting.Settings;
 
@@ -20,7 +21,8 @@ public record SessionState(
     TransactionState transaction,
     LoadLabelGuard labelGuard,
     AccessLease accessLease,
-    TemporarySchema temporarySchema) {
+    TemporarySchema temporarySchema,
+    ActivityTracker activity) {
   static SessionState create(
       SessionManager manager, int processId, Login login, Settings settings, Client client) {
     SessionMemory memory = new SessionMemory(manager.getMemoryPool());
@@ -48,11 +50,23 @@ public record SessionState(
         transaction,
         labelGuard,
         new AccessLease(manager.getServices().catalog(), login),
-        temporarySchema);
+        temporarySchema,
+        new ActivityTracker());
   }
 
   public Services getServices() {
     return manager.getServices();
+  }
+
+  /** Closes the portals, rolls the transaction back, and drops the temporary relations. */
+  void releaseResources() {
+    try {
+      objects.closePortals();
+      transaction.rollback();
+    } finally {
+      temporarySchema.close();
+      memory.close();
+    }
   }
 
   String getUserName() {
@@ -66,6 +80,7 @@ public record SessionState(
 
   /**
    * Returns the access of the transaction's current statement, whose snapshot is {@code visible}.
+   * Also brings the user's limits up to date.
    */
   public AccessControl createAccess(CatalogState visible, String roleName) {
     Transaction current = transaction.getTransaction();
@@ -76,6 +91,7 @@ public record SessionState(
         latest = snapshot.getState();
       }
     }
+    settings.updateLimits(latest.listMemberRoles(login.userId()));
     return login.createAccess(
         new AccessControl.States(visible, base, latest, temporarySchema.getId()),
         roleName,

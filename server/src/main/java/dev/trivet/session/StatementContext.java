@@ -14,14 +14,17 @@ import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.PgCatalog;
 import dev.trivet.session.definition.DefinitionContext;
 import dev.trivet.session.definition.TemporarySchema;
+import dev.trivet.session.monitoring.HistoryService;
 import dev.trivet.session.monitoring.SystemTables;
 import dev.trivet.session.setting.SettingAssignments;
 import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.session.setting.SettingValues;
 import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
+import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.ViewAnalyzer;
 import dev.trivet.sql.binder.VirtualTables;
@@ -29,6 +32,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,8 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   private @Nullable CatalogSnapshot snapshot;
   private @Nullable AccessControl access;
   private boolean hasUnversionedRead;
+  private boolean hasHistoryRead;
+  private Set<Integer> signalPositions = Set.of();
   private boolean needsWorkers;
 
   public StatementContext(SessionState session, Parameters parameters) {
@@ -230,6 +236,22 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     hasUnversionedRead = true;
   }
 
+  public void markHistoryRead() {
+    hasHistoryRead = true;
+  }
+
+  /** Binds a client's query. One of the history first has the coordinators store their entries. */
+  public BoundQuery bindCurrentQuery(Query query) {
+    BoundQuery bound = createBinder().bindQuery(query);
+    if (!hasHistoryRead || session.transaction().isRepeatableRead()) {
+      return bound;
+    }
+    HistoryService.flushCoordinators(session.getServices());
+    renewSnapshot();
+    access = null;
+    return createBinder().bindQuery(query);
+  }
+
   public boolean hasUnversionedRead() {
     return hasUnversionedRead;
   }
@@ -240,6 +262,18 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return session
         .settings()
         .resolveValue(SettingDefinitions.getSetting(assignment.name()), assignment.value());
+  }
+
+  public void allowSignalCalls(Set<Integer> positions) {
+    signalPositions = positions;
+  }
+
+  @Override
+  public void checkSignalCall(String functionName, int position) {
+    markUnversionedRead();
+    if (!signalPositions.contains(position)) {
+      DefinitionContext.super.checkSignalCall(functionName, position);
+    }
   }
 
   @Override

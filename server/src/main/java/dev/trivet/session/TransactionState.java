@@ -98,6 +98,11 @@ public final class TransactionState {
     getOpen().statementCount++;
   }
 
+  /** Returns nothing unless a transaction is open. */
+  public Optional<Instant> findStartTime() {
+    return Optional.ofNullable(open).map(current -> current.startTime);
+  }
+
   Instant getStartTime() {
     return getOpen().startTime;
   }

@@ -13,6 +13,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.session.LoginThrottle;
+import dev.trivet.session.monitoring.QueryHistory;
 import java.net.InetAddress;
 import java.util.Base64;
 import java.util.Comparator;
@@ -31,12 +32,14 @@ final class Authenticator {
   private record Credentials(InetAddress address, String userName, String password) {}
 
   private final Catalog catalog;
+  private final QueryHistory history;
   private final LoginThrottle throttle = new LoginThrottle();
 
   /** Each user as of the last login that a quorum confirmed, by name. */
   private final Map<String, User> confirmedUsers = new ConcurrentHashMap<>();
 
-  Authenticator(Catalog catalog) {
+  Authenticator(Catalog catalog, QueryHistory history) {
+    this.history = history;
     this.catalog = catalog;
   }
 
@@ -77,6 +80,11 @@ final class Authenticator {
             .matchesPassword(credentials.password());
     throttle.recordAttempt(credentials.address(), credentials.userName(), matches);
     if (!matches) {
+      history.recordFailedLogin(
+          credentials.userName(),
+          "web",
+          credentials.address(),
+          new TrivetException(SqlState.INVALID_PASSWORD, "password authentication failed"));
       LOG.info(
           "Web login from {} failed for user \"{}\"",
           credentials.address().getHostAddress(),

@@ -1,6 +1,7 @@
 package dev.trivet.web;
 
 import static java.net.HttpURLConnection.HTTP_BAD_GATEWAY;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
@@ -19,11 +20,14 @@ import dev.trivet.io.message.Request;
 import dev.trivet.session.SessionManager;
 import dev.trivet.session.monitoring.ClusterQueries;
 import dev.trivet.session.monitoring.ClusterQueries.Requester;
+import dev.trivet.session.monitoring.CoordinatorRequests;
 import dev.trivet.session.monitoring.WorkerSample;
+import dev.trivet.session.statement.DetachedQuery;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +43,8 @@ final class Router implements HttpHandler {
   private static final Response NOT_FOUND = Response.ofText(HTTP_NOT_FOUND, "not found");
 
   private static final int MAX_LISTED_TEXT_LENGTH = 300;
+  private static final String DATA_EXCEPTION_CLASS = "22";
+  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(60);
 
   /** Well within Prometheus's default scrape timeout of 10 s. */
   private static final Duration SCRAPE_QUORUM_TIMEOUT = Duration.ofSeconds(4);
@@ -55,7 +61,7 @@ final class Router implements HttpHandler {
   Router(SessionManager sessions) {
     this.sessions = sessions;
     queries = sessions.getClusterQueries();
-    authenticator = new Authenticator(sessions.getServices().catalog());
+    authenticator = new Authenticator(sessions.getServices().catalog(), sessions.getQueryHistory());
     sessions
         .getServices()
         .transport()
@@ -86,6 +92,7 @@ final class Router implements HttpHandler {
                 : Response.ofText(HTTP_UNAVAILABLE, "not ready");
         case "GET /metrics" -> scrapeMetrics(exchange);
         case "GET /api/queries" -> listQueries(exchange);
+        case "GET /api/history" -> searchHistory(exchange);
         default -> routeAuthenticated(request, authenticator.authenticateUser(exchange));
       };
     } catch (TrivetException error) {
@@ -94,7 +101,10 @@ final class Router implements HttpHandler {
             case INVALID_PASSWORD -> HTTP_UNAUTHORIZED;
             case INSUFFICIENT_PRIVILEGE -> HTTP_FORBIDDEN;
             case TOO_MANY_CONNECTIONS -> HTTP_TOO_MANY_REQUESTS;
-            default -> HTTP_UNAVAILABLE;
+            default ->
+                error.getSqlState().getCode().startsWith(DATA_EXCEPTION_CLASS)
+                    ? HTTP_BAD_REQUEST
+                    : HTTP_UNAVAILABLE;
           };
       return Response.ofText(status, error.getMessage());
     }
@@ -121,9 +131,11 @@ final class Router implements HttpHandler {
   private Response routeAuthenticated(String request, User user) {
     return switch (request) {
       case "GET /" -> Response.ofResource("index.html", "text/html");
+      case "GET /history" -> Response.ofResource("history.html", "text/html");
       case "GET /page.css" -> Response.ofResource("page.css", "text/css");
       case "GET /page.js",
           "GET /dom.js",
+          "GET /history.js",
           "GET /workers.js",
           "GET /queries.js",
           "GET /operators.js" ->
@@ -144,9 +156,24 @@ final class Router implements HttpHandler {
     return response;
   }
 
+  private Response searchHistory(HttpExchange exchange) {
+    User user = authenticator.authenticateUser(exchange);
+    DetachedQuery query = HistorySearch.createQuery(exchange.getRequestURI().getRawQuery());
+    FutureTask<Response> search =
+        new FutureTask<>(() -> Response.ofJson(query.readRows(sessions, user)));
+    Thread.startVirtualThread(search);
+    try {
+      return Futures.await(search, SEARCH_TIMEOUT);
+    } finally {
+      search.cancel(true);
+    }
+  }
+
   private @Nullable QueryDetail findDetail(
       Requester requester, long queryId, @Nullable String startMicros) {
-    QueryDetail detail = queries.callOwner(queryId, new GetQueryDetail(requester, queryId));
+    QueryDetail detail =
+        new CoordinatorRequests(sessions.getServices())
+            .callOwner(queryId, new GetQueryDetail(requester, queryId));
     return detail != null
             && (startMicros == null || Long.parseLong(startMicros) == detail.status().startMicros())
         ? detail

@@ -3,7 +3,9 @@ package dev.trivet.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.trivet.cluster.InProcessCluster;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -16,6 +18,19 @@ import org.postgresql.copy.CopyManager;
 
 /** A pgjdbc connection with one-line queries and assertions. A row is its values joined by '|'. */
 public record SqlClient(Connection connection) implements AutoCloseable {
+  public static SqlClient connectAs(
+      InProcessCluster cluster, int coordinatorIndex, String userName, String password)
+      throws SQLException {
+    int port =
+        cluster
+            .getConfig(cluster.getCoordinatorIds().get(coordinatorIndex))
+            .coordinatorOptions()
+            .sqlPort();
+    return new SqlClient(
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + port + "/trivet", userName, password));
+  }
+
   public static List<String> readRows(ResultSet rows) throws SQLException {
     List<String> lines = new ArrayList<>();
     while (rows.next()) {

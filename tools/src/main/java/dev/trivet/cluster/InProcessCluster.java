@@ -310,7 +310,9 @@ public final class InProcessCluster implements AutoCloseable {
               findFreePort(),
               getWorkerIds().size(),
               USER,
-              directory.resolve("password"));
+              directory.resolve("password"),
+              // No timer, so that a test decides when files and commits appear.
+              Duration.ZERO);
       addConfig(address, 1, coordinatorAddresses, coordinatorOptions);
     }
     for (int i = 0; i < options.diskCounts().size(); i++) {

@@ -16,6 +16,7 @@ import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.NodeMessages;
 import dev.trivet.node.NodeState;
+import dev.trivet.session.monitoring.HistoryService;
 import dev.trivet.session.monitoring.RackWarnings;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -311,6 +312,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops every local node, frozen ones too, and keeps the data. */
   public void stop() {
+    // A coordinator cannot store its last statements once the workers are stopping too.
+    List<ClusterNode> coordinators =
+        getCoordinators().stream()
+            .filter(node -> node.isLocal() && node.findProcess().isPresent())
+            .toList();
+    var _ =
+        callNodes(
+            coordinators, _ -> new HistoryService.FlushHistory(), HistoryService.FLUSH_TIMEOUT);
     stopNodes(nodes);
     new AotTraining(directory).removeCluster();
   }

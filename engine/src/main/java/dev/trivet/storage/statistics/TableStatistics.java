@@ -69,8 +69,8 @@ public record TableStatistics(
     return BatchCodec.decode(types, sample.data());
   }
 
-  /** Returns these statistics with {@code fraction} of the sampled rows, but not none. */
-  TableStatistics shrinkSample(double fraction) {
+  /** Returns these statistics with {@code fraction} of the sampled rows, rounded up. */
+  public TableStatistics shrinkSample(double fraction) {
     Batch rows = decodeSample();
     BatchBuilder kept = new BatchBuilder(types);
     kept.appendRange(rows, 0, (int) Math.ceil(rows.rowCount() * fraction));

@@ -77,6 +77,9 @@ accessStatement
   : 'create' kind=('user' | 'role' | 'group') identifier 'with'?
     (userOption | membershipOption)*                                              #createUser
   | 'alter' ('user' | 'role') roleName 'with'? userOption*                        #alterUser
+  | 'alter' ('user' | 'role') roleName
+    ( 'set' (settingName ('to' | '=') | specialSetting) ('default' | optionValue (',' optionValue)*)
+    | 'reset' ('all' | specialSetting | settingName) )                            #alterRoleSetting
   | 'drop' ('user' | 'role' | 'group') ifExists? identifier (',' identifier)*     #dropUser
   | 'grant' privileges 'on' grantTarget grantees                                  #grant
   | 'revoke' grantOption? privileges 'on' grantTarget revokees                    #grant

@@ -15,6 +15,7 @@ import dev.trivet.node.NodeConfig;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.node.QueryPriority;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,11 +24,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Queues this coordinator's queries until the leader admits them, and leads when it is elected. */
 public final class AdmissionService implements AutoCloseable {
-  /** Over all coordinators. */
+  /** Over all coordinators. Users below their share of it may add as many again. */
   static final int MAX_QUEUE_LENGTH = 200;
 
   /** Queued queries fail after this many failure timeouts without a reply from a leader. */
@@ -143,8 +145,7 @@ public final class AdmissionService implements AutoCloseable {
    */
   public synchronized Ticket enqueueQuery(
       long queryId, Demand demand, Consumer<QueryPriority> priorityListener) {
-    long localCount = tickets.values().stream().filter(ticket -> ticket.rank == null).count();
-    if (localCount + table.countRemoteQueuedQueries() >= MAX_QUEUE_LENGTH) {
+    if (isQueueFull(demand.user().userId())) {
       throw new TrivetException(
           SqlState.INSUFFICIENT_RESOURCES,
           "the query queue is full (%d queries are waiting); try again later"
@@ -203,6 +204,21 @@ public final class AdmissionService implements AutoCloseable {
     for (long queryId : grants.lockHolderIds()) {
       Optional.ofNullable(tickets.get(queryId)).ifPresent(Ticket::applyLockGrant);
     }
+  }
+
+  /** The shares leave room for one more user, so that no user's queries can refuse another's. */
+  private boolean isQueueFull(long userId) {
+    List<Long> userIds =
+        Stream.concat(
+                tickets.values().stream()
+                    .filter(ticket -> ticket.rank == null)
+                    .map(ticket -> ticket.demand),
+                table.listRemoteQueuedDemands().stream())
+            .map(demand -> demand.user().userId())
+            .toList();
+    long shareLength = Math.max(1, MAX_QUEUE_LENGTH / (userIds.stream().distinct().count() + 1));
+    return userIds.size()
+        >= (Collections.frequency(userIds, userId) < shareLength ? 2 : 1) * MAX_QUEUE_LENGTH;
   }
 
   private Claim createClaim(Ticket ticket) {

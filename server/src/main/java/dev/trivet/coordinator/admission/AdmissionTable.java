@@ -17,11 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * One coordinator's copy of all reports, and the decisions that it takes as the leader. Queries are
- * admitted and ranked by least remaining work, with aging. It does no I/O and is not thread-safe.
+ * admitted and ranked by {@link UserCredits}, and those of one user by least remaining work, with
+ * aging. It does no I/O and is not thread-safe.
  */
 final class AdmissionTable {
   /** More would shrink each query's share of the exchange buffers without adding throughput. */
@@ -60,6 +62,12 @@ final class AdmissionTable {
     boolean isAdmitted;
     SuspectLock suspectLock = SuspectLock.NONE;
 
+    /** The virtual finish time, which orders the queries of different users. */
+    double finishTime;
+
+    /** The queued and running queries of its user. */
+    long userQueryCount;
+
     /** Only ever increases, so a worker can order the values that it receives. */
     double rank = Double.NEGATIVE_INFINITY;
 
@@ -83,6 +91,24 @@ final class AdmissionTable {
       return demand.fitsInHeadroom() && isAdmitted && runningSeconds > MAX_SMALL_RUNNING_SECONDS;
     }
 
+    long getUserId() {
+      return demand.user().userId();
+    }
+
+    /** Returns whether the user of this query has several, and more for its weight than another. */
+    boolean exceedsShareOf(Entry other) {
+      return userQueryCount > 1
+          && getUserId() != other.getUserId()
+          && userQueryCount * other.demand.user().weight()
+              > other.userQueryCount * demand.user().weight();
+    }
+
+    boolean precedes(Entry other) {
+      return getUserId() == other.getUserId()
+          ? computeSortKey() < other.computeSortKey()
+          : finishTime < other.finishTime;
+    }
+
     /** Returns whether this query may take the slot and the memory of {@code other}. */
     boolean mayPreempt(Entry other) {
       // A query beyond its prediction is assumed to need the excess again.
@@ -97,10 +123,11 @@ final class AdmissionTable {
                   > Math.max(other.demand.predictedSeconds(), 2 * demand.predictedSeconds());
       return other.isAdmitted
           && !demand.sharesFairly()
-          && !other.demand.sharesFairly()
-          && (!demand.fitsInHeadroom() || isOverdue())
-          && computeSortKey() < other.computeSortKey()
-          && (savesLongWait || mayHaveLostReservation);
+          && precedes(other)
+          && (other.exceedsShareOf(this)
+              || (!other.demand.sharesFairly()
+                  && (!demand.fitsInHeadroom() || isOverdue())
+                  && (savesLongWait || mayHaveLostReservation)));
     }
 
     /** Omits the aging term of the current time, which is the same for all entries. */
@@ -108,10 +135,12 @@ final class AdmissionTable {
       if (demand.sharesFairly()) {
         return AGING_RATE * arrivalSeconds;
       }
-      double remainingSeconds =
-          Math.max(
-              demand.predictedSeconds() - servedSeconds, MIN_REMAINING_FRACTION * servedSeconds);
-      return remainingSeconds + AGING_RATE * (arrivalSeconds + servedSeconds);
+      return getRemainingSeconds() + AGING_RATE * (arrivalSeconds + servedSeconds);
+    }
+
+    double getRemainingSeconds() {
+      return Math.max(
+          demand.predictedSeconds() - servedSeconds, MIN_REMAINING_FRACTION * servedSeconds);
     }
   }
 
@@ -120,6 +149,7 @@ final class AdmissionTable {
   private final String localId;
   private final double leaseSeconds;
   private final Map<String, Lease> leases = new HashMap<>();
+  private final UserCredits credits = new UserCredits();
   private double nowSeconds;
 
   AdmissionTable(String localId, double leaseSeconds) {
@@ -131,7 +161,17 @@ final class AdmissionTable {
   void advanceTime(double newSeconds) {
     streamRunningEntries()
         .min(comparingDouble(entry -> entry.rank))
-        .ifPresent(first -> first.addService(nowSeconds, newSeconds));
+        .ifPresent(
+            first -> {
+              first.addService(nowSeconds, newSeconds);
+              credits.addService(
+                  first.getUserId(),
+                  newSeconds - nowSeconds,
+                  streamEntries()
+                      .collect(
+                          toMap(
+                              Entry::getUserId, entry -> entry.demand.user().weight(), Math::max)));
+            });
     streamRunningEntries().forEach(entry -> entry.runningSeconds += newSeconds - nowSeconds);
     nowSeconds = newSeconds;
     leases.values().removeIf(lease -> lease.expirySeconds < nowSeconds);
@@ -181,7 +221,7 @@ final class AdmissionTable {
         .anyMatch(leaderId -> leaderId != null && !leaderId.equals(localId))) {
       return Set.of();
     }
-    List<Entry> ordered = streamEntries().sorted(comparingDouble(Entry::computeSortKey)).toList();
+    List<Entry> ordered = orderEntries();
     Set<String> changedIds = new HashSet<>();
     // Small and large queries have separate queues and limits, so neither blocks the other.
     ordered.stream()
@@ -206,11 +246,11 @@ final class AdmissionTable {
     return streamRunningEntries().anyMatch(entry -> entry.queryId != queryId);
   }
 
-  int countRemoteQueuedQueries() {
-    return (int)
-        streamEntries()
-            .filter(entry -> !entry.isAdmitted && !entry.coordinatorId.equals(localId))
-            .count();
+  List<Demand> listRemoteQueuedDemands() {
+    return streamEntries()
+        .filter(entry -> !entry.isAdmitted && !entry.coordinatorId.equals(localId))
+        .map(entry -> entry.demand)
+        .toList();
   }
 
   ClusterLoad getLoad() {
@@ -221,15 +261,47 @@ final class AdmissionTable {
         streamEntries().map(entry -> entry.demand.work()).reduce(Work.NONE, Work::add));
   }
 
+  /** Interleaves the users' queries. Those of one user keep the order of their sort keys. */
+  private List<Entry> orderEntries() {
+    List<Entry> ordered = streamEntries().sorted(comparingDouble(Entry::computeSortKey)).toList();
+    for (List<Entry> own :
+        ordered.stream().collect(Collectors.groupingBy(Entry::getUserId)).values()) {
+      double workSeconds = 0;
+      for (Entry entry : own) {
+        workSeconds += entry.getRemainingSeconds();
+        entry.finishTime = credits.computeFinishTime(own.getFirst().demand.user(), workSeconds);
+        entry.userQueryCount = own.size();
+      }
+    }
+    return ordered.stream().sorted(comparingDouble(entry -> entry.finishTime)).toList();
+  }
+
+  /** A user's first query always fits, because its plan was made for the user's memory limit. */
+  private boolean exceedsUserLimits(Entry entry) {
+    UserShare user = entry.demand.user();
+    List<Entry> running =
+        streamRunningEntries().filter(other -> other.getUserId() == user.userId()).toList();
+    return !running.isEmpty()
+        && (running.size() >= user.maxRunningCount()
+            || entry.demand.memoryFraction()
+                    + running.stream().mapToDouble(other -> other.demand.memoryFraction()).sum()
+                > user.maxMemoryFraction());
+  }
+
   /** Stops at the first query that does not fit, so that smaller ones cannot starve it. */
   private Set<String> admitQueries(List<Entry> ordered) {
     Set<String> changedIds = new HashSet<>();
     long runningCount =
         ordered.stream().filter(entry -> entry.isAdmitted).count()
             - ordered.stream().filter(Entry::isOverdue).limit(MAX_OVERDUE_COUNT).count();
+    Set<Long> limitedUserIds = new HashSet<>();
     int aheadCount = 0;
     for (Entry entry : ordered) {
       if (!entry.isAdmitted) {
+        if (limitedUserIds.contains(entry.getUserId()) || exceedsUserLimits(entry)) {
+          limitedUserIds.add(entry.getUserId());
+          continue;
+        }
         long preemptibleCount =
             ordered.stream().filter(entry::mayPreempt).limit(MAX_AHEAD_COUNT).count();
         if (runningCount - preemptibleCount >= MAX_RUNNING_COUNT || !canAdmit(entry, aheadCount)) {

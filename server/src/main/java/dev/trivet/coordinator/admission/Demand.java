@@ -14,7 +14,8 @@ public record Demand(
     double predictedSeconds,
     Work work,
     boolean sharesFairly,
-    double planFraction) {
+    double planFraction,
+    UserShare user) {
   /** The small queries that may run at once fit in the headroom of the workers' pools. */
   static final double MAX_SMALL_MEMORY_FRACTION = 1.0 / 32;
 
@@ -22,6 +23,16 @@ public record Demand(
 
   public Demand {
     memoryFraction = Math.min(1, memoryFraction);
+  }
+
+  /** Creates the demand of a user without limits. */
+  public Demand(
+      double memoryFraction,
+      double predictedSeconds,
+      Work work,
+      boolean sharesFairly,
+      double planFraction) {
+    this(memoryFraction, predictedSeconds, work, sharesFairly, planFraction, UserShare.UNLIMITED);
   }
 
   /** Creates the demand of a plan whose own size is negligible. */

@@ -31,6 +31,9 @@ final class Compactor {
    */
   private static final double MAX_DELETED_FRACTION = 0.1;
 
+  /** Every worker syncs a file for each merge, and an internal table gets loads without end. */
+  private static final int MIN_INTERNAL_LOAD_COUNT = 48;
+
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(10);
 
   private static final Duration MIN_DISK_FULL_DELAY = Duration.ofSeconds(30);
@@ -94,7 +97,8 @@ final class Compactor {
    * Returns whether it did any.
    */
   private boolean compactTable(CatalogSnapshot snapshot, Table table, Set<Long> format1LoadIds) {
-    boolean isQuiet = isQuiet(table);
+    boolean isQuiet = isQuiet(table) && !table.isInternal();
+    boolean defersMerge = table.isInternal() && table.loads().size() < MIN_INTERNAL_LOAD_COUNT;
     int bucketCount = snapshot.getPlacement().getBucketCount();
     Predicate<StoredLoad> needsRewrite =
         load ->
@@ -120,7 +124,9 @@ final class Compactor {
     boolean mergedRows =
         compactLoads(
             loads,
-            limitSources(tier.chooseSources(loads, isQuiet), reserveMerge),
+            defersMerge
+                ? List.of()
+                : limitSources(tier.chooseSources(loads, isQuiet), reserveMerge),
             reserveRewrite,
             sources -> mergeRows(table, sources, openChanges.getDeletionLoadIds()));
     return mergedRows || mergedDeletions;

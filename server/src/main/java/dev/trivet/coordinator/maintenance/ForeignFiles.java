@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +65,13 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
       Clock.getSystemClock().sleep(POLL_INTERVAL);
       pendingIds.removeIf(nodeId -> !membership.isUp(nodeId));
     }
+    if (!nodeIds.isEmpty()) {
+      // No statement can drop such a table, and its missing rows would fail each read.
+      streamIncompleteTables(readState(), detector.getMissingLoadIds())
+          .filter(Table::isInternal)
+          .forEach(
+              table -> catalog.commitChanges(List.of(new Change.DropTable(table.id(), false))));
+    }
   }
 
   /**
@@ -98,12 +106,8 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
   private static void checkTablesAreStored(
       CatalogState state, Set<Long> missingLoadIds, List<String> lostTableNames) {
     List<String> names =
-        state.tables().values().stream()
-            .filter(
-                table ->
-                    table
-                        .streamStoredLoads()
-                        .anyMatch(load -> missingLoadIds.contains(load.loadId())))
+        streamIncompleteTables(state, missingLoadIds)
+            .filter(table -> !table.isInternal())
             .map(Table::name)
             .filter(name -> !lostTableNames.contains(name))
             .sorted()
@@ -116,6 +120,14 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
                   + " names as arguments to give up those rows")
               .formatted(names));
     }
+  }
+
+  private static Stream<Table> streamIncompleteTables(
+      CatalogState state, Set<Long> missingLoadIds) {
+    return state.tables().values().stream()
+        .filter(
+            table ->
+                table.streamStoredLoads().anyMatch(load -> missingLoadIds.contains(load.loadId())));
   }
 
   private CatalogState readState() {

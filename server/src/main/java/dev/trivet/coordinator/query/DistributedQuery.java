@@ -7,6 +7,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.admission.AdmissionService;
 import dev.trivet.coordinator.admission.Demand;
+import dev.trivet.coordinator.admission.UserShare;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryProgress.Phase;
@@ -100,7 +101,8 @@ final class DistributedQuery {
         optimized.prediction().seconds(),
         optimized.prediction().getTotalWork(),
         request.options().sharesFairly(),
-        planFraction);
+        planFraction,
+        UserShare.of(request.options().limits(), memoryBytes));
   }
 
   private QueryResult runUntilSuccess(AdmissionService.Ticket ticket) {

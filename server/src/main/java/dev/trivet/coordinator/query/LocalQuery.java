@@ -87,7 +87,10 @@ final class LocalQuery implements FragmentInputs {
     try (ExecutionContext context =
         new ExecutionContext(
             grant,
-            runner.space,
+            runner
+                .space
+                .createQuerySpace()
+                .applyLimit(request.options().limits().maxTemporaryBytes()),
             new CpuScheduler(1),
             new IoAccount(),
             batchRowCount,

@@ -119,7 +119,7 @@ final class QueryProfiler {
     endSeconds = getElapsedSeconds();
     pollTimer.cancel(false);
     if (uncommittedAttempt != null) {
-      publishAfterPoll(uncommittedAttempt.getReports());
+      progress.setLastUpdate(publishAfterPoll(uncommittedAttempt.getReports()));
     }
   }
 
@@ -162,16 +162,15 @@ final class QueryProfiler {
       schedulePoll();
       if (uncommittedAttempt != null) {
         uncommittedAttempt.getReports().requestReports();
-        publishAfterPoll(uncommittedAttempt.getReports());
+        var _ = publishAfterPoll(uncommittedAttempt.getReports());
       }
     }
   }
 
-  private void publishAfterPoll(AttemptReports reports) {
-    var _ =
-        reports
-            .getLastPoll()
-            .thenRunAsync(this::publishUncommittedAttempt, Thread::startVirtualThread);
+  private CompletableFuture<?> publishAfterPoll(AttemptReports reports) {
+    return reports
+        .getLastPoll()
+        .thenRunAsync(this::publishUncommittedAttempt, Thread::startVirtualThread);
   }
 
   private synchronized void publishUncommittedAttempt() {

@@ -8,6 +8,7 @@ import dev.trivet.plan.QueryStatistics;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** How far a query has come. Any thread may read it. */
@@ -30,6 +31,7 @@ public final class QueryProgress {
   private volatile @Nullable Profile profile;
   private volatile long planBytes;
   private volatile double doneFraction;
+  private volatile CompletableFuture<?> lastUpdate = CompletableFuture.completedFuture(null);
 
   public Phase getPhase() {
     return phase;
@@ -62,6 +64,15 @@ public final class QueryProgress {
     Map<Phase, Double> seconds = new HashMap<>(endedPhaseSeconds);
     seconds.merge(phase, clock.getSecondsSince(phaseStartNanos), Double::sum);
     return seconds;
+  }
+
+  /** Once the query has ended, returns what completes when its profile has the last reports. */
+  public CompletableFuture<?> getLastUpdate() {
+    return lastUpdate;
+  }
+
+  void setLastUpdate(CompletableFuture<?> update) {
+    lastUpdate = update;
   }
 
   synchronized void setPhase(Phase newPhase) {

@@ -11,6 +11,7 @@ import dev.trivet.execution.ParityBlockStore;
 import dev.trivet.execution.sort.LimitSink;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.node.UserLimits;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.QueryPlan;
 import java.util.ArrayList;
@@ -35,8 +36,11 @@ final class ResultSpool implements AutoCloseable {
   private final ParityBlockStore store;
   private final @Nullable ResultMirror mirror;
   private final IoAccount fetchAccount;
+  private final long maxBytes;
   private final LongAdder rowCount = new LongAdder();
   private final LongAccumulator readerBytes = new LongAccumulator(Math::max, 0);
+
+  private long appendedBytes;
 
   /** Whether the blocks have all of the fragment's columns, and not just the client's. */
   private boolean hasCopiedBlocks;
@@ -47,6 +51,8 @@ final class ResultSpool implements AutoCloseable {
   ResultSpool(QueryPlan plan, QueryRunner runner, QueryRequest request, IoAccount fetchAccount) {
     this.fetchAccount = fetchAccount;
     this.plan = plan;
+    maxBytes =
+        request.load() == null ? request.options().limits().maxResultBytes() : UserLimits.UNLIMITED;
     fragmentColumns = plan.fragments().getLast().root().outputs();
     resultIndexes = Column.findIndexes(plan.resultColumns(), fragmentColumns);
     store =
@@ -124,6 +130,13 @@ final class ResultSpool implements AutoCloseable {
   }
 
   private void appendBlock(byte[] block) {
+    appendedBytes += block.length;
+    if (appendedBytes > maxBytes) {
+      throw new TrivetException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "the result exceeds trivet.max_result_bytes = %d: add a LIMIT, or store it with CREATE TABLE AS"
+              .formatted(maxBytes));
+    }
     store.appendBlock(block);
     if (!store.hasFileBlocks()) {
       residentPrefixCount++;

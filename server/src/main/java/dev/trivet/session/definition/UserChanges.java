@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** What CREATE ROLE, ALTER ROLE and DROP ROLE have in common. */
-final class UserChanges {
+public final class UserChanges {
   private static final Pattern PASSWORD_HASH =
       Pattern.compile("md5[0-9a-f]{32}|SCRAM-SHA-256\\$.*");
 
@@ -33,7 +33,7 @@ final class UserChanges {
             access == Statement.TableAccess.READ_ONLY);
   }
 
-  static User requireStoredRole(User role) {
+  public static User requireStoredRole(User role) {
     if (PredefinedRoles.containsRole(role)) {
       throw createReservedNameError(role.name());
     }

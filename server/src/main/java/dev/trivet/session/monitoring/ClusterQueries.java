@@ -1,25 +1,17 @@
 package dev.trivet.session.monitoring;
 
 import dev.trivet.catalog.User;
-import dev.trivet.io.Futures;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
 import dev.trivet.session.Services;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Lists and cancels the queries of all coordinators. Each keeps the records of its own. */
 public final class ClusterQueries {
-  private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
-
   /** The user who asks. One who is not a superuser sees and cancels only their own queries. */
   public record Requester(String userName, long userId, boolean superuser) {
     public static Requester of(User user) {
@@ -37,11 +29,11 @@ public final class ClusterQueries {
   @MessageId("session.cancel_query")
   record CancelQuery(Requester requester, long queryId) implements Request<Boolean> {}
 
-  private final Services services;
+  private final CoordinatorRequests requests;
   private final QueryLog log;
 
   public ClusterQueries(Services services, QueryLog log) {
-    this.services = services;
+    requests = new CoordinatorRequests(services);
     this.log = log;
     services.transport().register(ListQueries.class, this::listLocalQueries);
     services.transport().register(ListOperators.class, this::listLocalOperators);
@@ -55,7 +47,8 @@ public final class ClusterQueries {
 
   /** Also calls {@code onSilence}, on any thread, with each coordinator that does not answer. */
   public List<QueryStatus> listQueries(User user, int maxTextLength, Consumer<String> onSilence) {
-    return requestLists(
+    return requests
+        .requestLists(
             new ListQueries(Requester.of(user), maxTextLength), this::listLocalQueries, onSilence)
         .sorted(Comparator.comparingLong(QueryStatus::startMicros))
         .toList();
@@ -63,13 +56,8 @@ public final class ClusterQueries {
 
   /** Returns whether {@code user} can see the query. One that has ended stays as it is. */
   public boolean cancelQuery(User user, long queryId) {
-    return Boolean.TRUE.equals(callOwner(queryId, new CancelQuery(Requester.of(user), queryId)));
-  }
-
-  /** Sends {@code request} to the coordinator that runs the query {@code queryId}. */
-  public <R> @Nullable R callOwner(long queryId, Request<R> request) {
-    return Futures.await(
-        services.transport().call(services.findOwnerId(queryId), request), REPLY_TIMEOUT);
+    return Boolean.TRUE.equals(
+        requests.callOwner(queryId, new CancelQuery(Requester.of(user), queryId)));
   }
 
   /** Returns a query of this coordinator, if {@code requester} may see it. */
@@ -81,33 +69,8 @@ public final class ClusterQueries {
 
   /** Returns the profiles that the coordinators which answer in time have kept. */
   Stream<QueryOperators> listOperators(User user) {
-    return requestLists(new ListOperators(Requester.of(user)), this::listLocalOperators, _ -> {});
-  }
-
-  private <T, Q extends Request<List<T>>> Stream<T> requestLists(
-      Q request, Function<Q, List<T>> localHandler, Consumer<String> onSilence) {
-    List<CompletableFuture<List<T>>> replies =
-        services.coordinators().stream()
-            .map(
-                address ->
-                    address.nodeId().equals(services.transport().getNodeId())
-                        ? CompletableFuture.completedFuture(localHandler.apply(request))
-                        : requestList(address.nodeId(), request, onSilence))
-            .toList();
-    return Futures.awaitAll(replies).stream().flatMap(List::stream);
-  }
-
-  private <T> CompletableFuture<List<T>> requestList(
-      String nodeId, Request<List<T>> request, Consumer<String> onSilence) {
-    return services
-        .transport()
-        .call(nodeId, request)
-        .orTimeout(REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(
-            _ -> {
-              onSilence.accept(nodeId);
-              return List.of();
-            });
+    return requests.requestLists(
+        new ListOperators(Requester.of(user)), this::listLocalOperators, _ -> {});
   }
 
   private List<QueryStatus> listLocalQueries(ListQueries request) {

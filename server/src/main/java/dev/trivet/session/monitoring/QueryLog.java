@@ -20,7 +20,7 @@ public final class QueryLog {
   private static final int MAX_LOGGED_TEXT_LENGTH = 200;
   private static final int HISTORY_LENGTH = 200;
   private static final int PLAN_HISTORY_LENGTH = 30;
-  private static final int MAX_RECORDS_PER_MILLISECOND = 10;
+  private static final int MAX_RECORDS_PER_MILLISECOND = 100;
 
   private final LongUnaryOperator idFactory;
   private final Set<QueryRecord> active = new HashSet<>();
@@ -54,8 +54,12 @@ public final class QueryLog {
     return endedSeconds;
   }
 
+  synchronized long createId() {
+    return idFactory.applyAsLong(++sequenceNumber);
+  }
+
   synchronized void addRecord(QueryRecord record) {
-    record.setId(idFactory.applyAsLong(++sequenceNumber));
+    record.setId(createId());
     active.add(record);
   }
 

@@ -5,10 +5,13 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.session.Login;
 import dev.trivet.session.SessionState;
+import dev.trivet.session.setting.SettingDefinitions;
+import dev.trivet.sql.parser.ParsedStatement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +45,8 @@ public final class QueryRecord {
   private record Outcome(Instant endTime, State state, @Nullable String error) {}
 
   private final QueryLog log;
+  private final QueryHistory history;
+  private final HistoryEntry.Origin origin;
   private final String coordinatorId;
   private final int processId;
   private final Login login;
@@ -52,6 +57,11 @@ public final class QueryRecord {
   /** The untruncated text, until the outcome: an error can quote any part of it. */
   private String fullText;
 
+  /** Null if the text was not parsed, so that it is unknown which part of it is a password. */
+  private @Nullable String redactedText;
+
+  private @Nullable String tag;
+  private boolean isAudited;
   private volatile Runnable canceller = () -> {};
   private volatile long id;
   private volatile long rowCount;
@@ -62,8 +72,26 @@ public final class QueryRecord {
     coordinatorId = session.getServices().transport().getNodeId();
     processId = session.processId();
     login = session.login();
+    history = session.manager().getQueryHistory();
+    String roleName = session.settings().getValue(SettingDefinitions.ROLE);
+    origin =
+        new HistoryEntry.Origin(
+            login.userId(),
+            roleName.equals(SettingDefinitions.NO_ROLE) ? login.userName() : roleName,
+            session.settings().getValue(SettingDefinitions.APPLICATION_NAME),
+            session.activity().getClientAddress());
     fullText = sql;
     text = truncateText(sql);
+  }
+
+  public QueryRecord(SessionState session, ParsedStatement statement) {
+    this(session, statement.text());
+    redactedText = truncateText(statement.getRedactedText());
+  }
+
+  /** Returns the text as the history and {@code pg_stat_activity} show it. */
+  public String getRedactedText() {
+    return Objects.requireNonNullElse(redactedText, text);
   }
 
   public long getId() {
@@ -72,9 +100,13 @@ public final class QueryRecord {
 
   /** Returns the present state, with at most {@code maxTextLength} characters of the SQL text. */
   public QueryStatus getStatus(int maxTextLength) {
+    return createStatus(id, text.substring(0, Math.min(maxTextLength, text.length())));
+  }
+
+  private QueryStatus createStatus(long queryId, String shownText) {
     Outcome ended = outcome;
     return new QueryStatus(
-        id,
+        queryId,
         coordinatorId,
         processId,
         login.userName(),
@@ -84,7 +116,7 @@ public final class QueryRecord {
         progress.getPlan().map(plan -> plan.prediction().seconds()).orElse(null),
         getState() == State.FINISHED ? Double.valueOf(1) : progress.getDoneFraction().orElse(null),
         rowCount,
-        text.substring(0, Math.min(maxTextLength, text.length())),
+        shownText,
         ended == null ? null : ended.error());
   }
 
@@ -141,6 +173,15 @@ public final class QueryRecord {
     id = newId;
   }
 
+  public void setTag(@Nullable String newTag) {
+    tag = newTag;
+  }
+
+  /** Lets the statement use the reserve of the history's buffer. */
+  public void markAudited() {
+    isAudited = true;
+  }
+
   public void setRowCount(long newRowCount) {
     rowCount = newRowCount;
   }
@@ -149,16 +190,29 @@ public final class QueryRecord {
     if (error == null) {
       outcome = new Outcome(Instant.now(), State.FINISHED, null);
     } else {
-      State state = error.getSqlState() == SqlState.QUERY_CANCELED ? State.CANCELED : State.FAILED;
+      // A shutdown refuses a statement before it is published, with the SQLSTATE of a termination.
+      boolean isTerminated = id != 0 && error.getSqlState() == SqlState.ADMIN_SHUTDOWN;
+      State state =
+          isTerminated || error.getSqlState() == SqlState.QUERY_CANCELED
+              ? State.CANCELED
+              : State.FAILED;
       String message = truncateText(error.getMessage());
       Matcher prefix = PASSWORD_PREFIX.matcher(fullText);
       if (id == 0 && prefix.find()) {
+        redactedText = text.equals(redactedText) ? null : redactedText;
         text = text.substring(0, Math.min(text.length(), prefix.end())) + " [redacted]";
         message = "SQLSTATE " + error.getSqlState().getCode();
       }
       outcome = new Outcome(Instant.now(), state, message);
       publish();
     }
+    history.recordStatement(
+        createStatus(id == 0 ? log.createId() : id, getRedactedText()),
+        origin,
+        error == null ? tag : null,
+        error == null ? null : error.getSqlState(),
+        progress,
+        isAudited);
     fullText = "";
     // Through its thread, the canceller would keep a closed session reachable.
     canceller = () -> {};

@@ -1,5 +1,8 @@
 package dev.trivet.session.monitoring;
 
+import dev.trivet.pgcatalog.CatalogRow;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,4 +21,20 @@ public record QueryStatus(
     @Nullable Double doneFraction,
     long rowCount,
     String text,
-    @Nullable String error) {}
+    @Nullable String error) {
+  /** Returns the row of {@code system.queries}. */
+  CatalogRow createRow() {
+    return new CatalogRow()
+        .setValue("query_id", id)
+        .setValue("pid", processId)
+        .setValue("user_name", user)
+        .setValue("state", state)
+        .setValue("start_time", Instant.EPOCH.plus(startMicros, ChronoUnit.MICROS))
+        .setValue("elapsed_seconds", elapsedSeconds)
+        .setValue("row_count", rowCount)
+        .setValue("query", text)
+        .setValue("error", error)
+        .setValue("coordinator_id", coordinatorId)
+        .setValue("progress", doneFraction);
+  }
+}

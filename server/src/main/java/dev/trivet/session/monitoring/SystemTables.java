@@ -25,21 +25,23 @@ import dev.trivet.session.StatementContext;
 import dev.trivet.session.setting.Setting;
 import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.sql.binder.NameResolver;
+import dev.trivet.sql.binder.VirtualTables;
 import dev.trivet.storage.statistics.ColumnStatistics;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableLayout;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -81,10 +83,26 @@ public record SystemTables(StatementContext context) implements CatalogSource {
   }
 
   @Override
+  public Stream<CatalogRow> getActivityRows(LongFunction<Optional<Integer>> oidFinder) {
+    return context
+        .getSession()
+        .manager()
+        .getClusterSessions()
+        .listSessions()
+        .map(session -> session.createRow(getAccess(), oidFinder));
+  }
+
+  @Override
   public List<DataType> getViewTypes(View view) {
     return context
         .findViewTypes(view)
         .orElseGet(() -> Collections.nCopies(view.columnNames().size(), DataType.TEXT));
+  }
+
+  @Override
+  public VirtualTables.StoredRows getHistoryRows() {
+    context.markHistoryRead();
+    return HistoryTables.of(getSnapshot().getState(), Instant.now()).selectRows(getAccess());
   }
 
   @Override
@@ -103,13 +121,14 @@ public record SystemTables(StatementContext context) implements CatalogSource {
               .getClusterQueries()
               .listQueries(user, QueryRecord.MAX_TEXT_LENGTH)
               .stream()
-              .map(SystemTables::describeQuery);
+              .map(QueryStatus::createRow);
       case "query_operators" ->
           session
               .manager()
               .getClusterQueries()
               .listOperators(user)
               .flatMap(QueryOperators::streamRows);
+      case "query_history" -> Stream.empty(); // It has no stored table yet.
       case "loads" -> describeVisibleLoads();
       case "tables" ->
           getSnapshot().getTables().stream()
@@ -253,21 +272,6 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("disk_bytes_per_second", worker.rates().getTotalDiskBytesPerSecond())
         .setValue("disk_seek_seconds", worker.rates().diskSeekSeconds())
         .setValue("link_bytes_per_second", worker.rates().linkBytesPerSecond());
-  }
-
-  private static CatalogRow describeQuery(QueryStatus query) {
-    return new CatalogRow()
-        .setValue("query_id", query.id())
-        .setValue("pid", query.processId())
-        .setValue("user_name", query.user())
-        .setValue("state", query.state())
-        .setValue("start_time", Instant.EPOCH.plus(query.startMicros(), ChronoUnit.MICROS))
-        .setValue("elapsed_seconds", query.elapsedSeconds())
-        .setValue("row_count", query.rowCount())
-        .setValue("query", query.text())
-        .setValue("error", query.error())
-        .setValue("coordinator_id", query.coordinatorId())
-        .setValue("progress", query.doneFraction());
   }
 
   private static CatalogRow describeLoad(LoadRecord load) {

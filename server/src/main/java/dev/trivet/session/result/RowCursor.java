@@ -60,7 +60,7 @@ public final class RowCursor implements AutoCloseable {
     slice = new BatchBuilder(columns.stream().map(ResultColumn::type).toList());
   }
 
-  static RowCursor ofBatch(List<ResultColumn> columns, Batch batch) {
+  public static RowCursor ofBatch(List<ResultColumn> columns, Batch batch) {
     Queue<Batch> batches = new ArrayDeque<>(batch.rowCount() == 0 ? List.of() : List.of(batch));
     return new RowCursor(columns, batches::poll, BatchSizes.getMaxStringBytes(batch));
   }

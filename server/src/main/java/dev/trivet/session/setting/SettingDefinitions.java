@@ -38,7 +38,7 @@ public final class SettingDefinitions {
 
   static final Setting TIME_ZONE =
       new Setting("TimeZone", "UTC", SettingValues::normalizeZone).withReporting();
-  static final Setting APPLICATION_NAME = defineText("application_name", "").withReporting();
+  public static final Setting APPLICATION_NAME = defineText("application_name", "").withReporting();
   static final Setting SESSION_USER = defineConstant("session_authorization", "").withReporting();
   static final Setting SUPERUSER = defineConstant("is_superuser", "off").withReporting();
   public static final Setting ROLE = defineText("role", NO_ROLE);
@@ -123,6 +123,7 @@ public final class SettingDefinitions {
                 MIN_DIRECT_BLOCK_BYTES,
                 EXCHANGE_COMPRESSION),
             PlannerSettings.NAMES.stream().map(SettingDefinitions::definePlannerSetting),
+            RoleLimits.SETTINGS.stream(),
             defineFixedSettings(),
             defineIneffectiveSettings())
         .flatMap(UnaryOperator.identity())

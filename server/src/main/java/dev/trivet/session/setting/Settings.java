@@ -1,5 +1,6 @@
 package dev.trivet.session.setting;
 
+import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.optimizer.PlannerSettings;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -47,7 +49,7 @@ public final class Settings {
     startupValues.forEach(
         (name, value) -> {
           Setting setting = SettingDefinitions.getSetting(name);
-          loginValues.put(setting, normalizeValue(setting, value));
+          loginValues.put(setting, resolveValue(setting, value));
         });
     loginValues.put(
         SettingDefinitions.SUPERUSER,
@@ -57,6 +59,12 @@ public final class Settings {
   public String getValue(Setting setting) {
     return localValues.getOrDefault(
         setting, sessionValues.getOrDefault(setting, getResetValue(setting)));
+  }
+
+  /** Takes each of the {@link RoleLimits} from the first of {@code roles} that sets it. */
+  public void updateLimits(List<User> roles) {
+    RoleLimits.SETTINGS.forEach(
+        setting -> loginValues.put(setting, RoleLimits.resolveValue(setting, roles)));
   }
 
   public boolean isOn(Setting setting) {
@@ -76,6 +84,12 @@ public final class Settings {
 
   /** Returns what SHOW would print after {@link #setValue}. */
   public String resolveValue(Setting setting, @Nullable String value) {
+    if (RoleLimits.isLimit(setting)) {
+      throw new TrivetException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set parameter \"%s\": only a superuser's ALTER ROLE ... SET changes it"
+              .formatted(setting.name()));
+    }
     return value == null ? getResetValue(setting) : normalizeValue(setting, value);
   }
 
@@ -140,7 +154,8 @@ public final class Settings {
     return loginValues.getOrDefault(setting, setting.defaultValue());
   }
 
-  private static String normalizeValue(Setting setting, String value) {
+  /** Returns the form that SHOW prints, or throws for an invalid {@code value}. */
+  public static String normalizeValue(Setting setting, String value) {
     if (value.length() > MAX_VALUE_LENGTH) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

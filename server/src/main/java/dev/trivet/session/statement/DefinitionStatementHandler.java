@@ -11,6 +11,7 @@ record DefinitionStatementHandler(DefinitionHandler definition, long stagedBytes
     implements StatementHandler {
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
+    record.markAudited();
     // It can answer from the catalog alone, without the check of a scan or a commit.
     context.getSnapshot().checkNotBehind();
     String tag = definition.getTag();

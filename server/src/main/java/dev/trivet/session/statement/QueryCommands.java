@@ -11,6 +11,7 @@ import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
 import dev.trivet.session.result.ResultColumn;
 import dev.trivet.session.result.RowCursor;
+import dev.trivet.session.setting.RoleLimits;
 import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.session.setting.Settings;
 import dev.trivet.sql.ast.Query;
@@ -39,7 +40,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
 
   RowCursor openCursor(Query query) {
     record.publish();
-    BoundQuery bound = context.createBinder().bindQuery(query);
+    BoundQuery bound = context.bindCurrentQuery(query);
     QueryResult result = runQuery(bound, null);
     result.releasePlan();
     return new RowCursor(getColumns(bound), result, result.getReaderBytes());
@@ -109,7 +110,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
                 settings
                     .getValue(SettingDefinitions.EXCHANGE_COMPRESSION)
                     .toUpperCase(Locale.ROOT)),
-            settings.getPlannerSettings().getRuntimeChoices()),
+            settings.getPlannerSettings().getRuntimeChoices(),
+            RoleLimits.createLimits(context.getSession().login().userId(), settings)),
         progress,
         load);
   }

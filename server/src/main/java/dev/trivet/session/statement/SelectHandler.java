@@ -13,7 +13,8 @@ record SelectHandler(Query query) implements StatementHandler {
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
     context.getAssignments().allowInSelectList(query);
-    RowCursor rows = new QueryCommands(context, record).openCursor(query);
+    SignalCalls signals = new SignalCalls(context, query);
+    RowCursor rows = signals.sendSignals(new QueryCommands(context, record).openCursor(query));
     try {
       if (record.getRowCount() > 0) {
         context.getAssignments().applyAssignments(context.getSession(), record.getRowCount());
@@ -28,6 +29,7 @@ record SelectHandler(Query query) implements StatementHandler {
   @Override
   public List<ResultColumn> describeColumns(StatementContext context) {
     context.getAssignments().allowInSelectList(query);
-    return QueryCommands.describeQuery(query, context);
+    SignalCalls signals = new SignalCalls(context, query);
+    return signals.convertColumns(QueryCommands.describeQuery(query, context));
   }
 }

@@ -58,6 +58,7 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
       case Statement.Comment comment -> adapter.apply(new CommentHandler(comment));
       case Statement.CreateUser create -> adapter.apply(new CreateUserHandler(create));
       case Statement.AlterUser alter -> adapter.apply(new AlterUserHandler(alter));
+      case Statement.AlterRoleSetting alter -> adapter.apply(new AlterRoleSettingHandler(alter));
       case Statement.DropUser drop -> adapter.apply(new DropUserHandler(drop));
       case Statement.Grant grant -> adapter.apply(new GrantHandler(grant));
       case Statement.GrantRole grant -> adapter.apply(new GrantRoleHandler(grant));

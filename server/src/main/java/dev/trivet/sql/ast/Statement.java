@@ -201,6 +201,9 @@ public sealed interface Statement {
   /** ALTER USER or ALTER ROLE. */
   record AlterUser(RoleName name, UserOptions options) implements Statement {}
 
+  /** ALTER ROLE ... SET or RESET. {@code assignment} is null for RESET ALL. */
+  record AlterRoleSetting(RoleName name, @Nullable SetSetting assignment) implements Statement {}
+
   /** DROP USER or DROP ROLE. */
   record DropUser(List<String> names, boolean ifExists) implements Statement {}
 

@@ -73,7 +73,12 @@ final class RelationBinder {
     }
     VirtualTable table = resolver.virtualTables().findTable(schema, name.name()).orElseThrow();
     return createSource(
-        bindVirtualTable(table, name.name().equals("pg_settings")),
+        resolver
+            .virtualTables()
+            .findStoredRows(schema, name.name())
+            .filter(rows -> context.needsVirtualRows() && !rows.tables().isEmpty())
+            .map(new StoredRowsBinder(context)::bindRows)
+            .orElseGet(() -> bindVirtualTable(table, name.name().equals("pg_settings"))),
         new NameBinding(name, schema, null, reader, new HashSet<>()));
   }
 

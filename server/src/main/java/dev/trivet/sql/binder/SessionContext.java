@@ -49,6 +49,12 @@ public interface SessionContext {
     throw SqlException.unsupported("set_config", position);
   }
 
+  /** Throws unless the call at {@code position} may signal the sessions of its result's rows. */
+  default void checkSignalCall(String functionName, int position) {
+    throw SqlException.unsupported(
+        functionName + " other than as an item of a SELECT statement's select list", position);
+  }
+
   /** Makes a statement with {@code set_config} fail if it returns over {@code maxRowCount} rows. */
   default void limitAssigningRows(long maxRowCount) {}
 

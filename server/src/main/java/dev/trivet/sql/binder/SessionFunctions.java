@@ -47,6 +47,11 @@ final class SessionFunctions {
               Expressions.findColumns(first).isEmpty()
                   ? getSetting(first, Constant.FALSE, position)
                   : null;
+          // The statement replaces each process id by the outcome of its signal.
+          case "pg_cancel_backend/1", "pg_terminate_backend/1" -> {
+            session.checkSignalCall(name, position);
+            yield typing.castImplicitly(first, DataType.INTEGER);
+          }
           case "set_config/3" -> assignSetting(arguments, position);
           case "current_setting/2" -> getSetting(first, arguments.getLast(), position);
           default -> null;

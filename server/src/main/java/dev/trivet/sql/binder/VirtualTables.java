@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Expression;
 import java.util.List;
@@ -11,6 +12,11 @@ import java.util.stream.Stream;
 public interface VirtualTables {
   /** Returns the system table of this schema and name. */
   Optional<VirtualTable> findTable(String schema, String name);
+
+  /** Returns where the rows of a system table are stored, unless the coordinator computes them. */
+  default Optional<StoredRows> findStoredRows(String schema, String name) {
+    return Optional.empty();
+  }
 
   /**
    * Returns the body of a catalog function as a SQL expression over {@code $1}, {@code $2} and so
@@ -31,6 +37,14 @@ public interface VirtualTables {
   default Optional<Integer> findOid(long relationId) {
     return Optional.empty();
   }
+
+  /**
+   * The rows of {@code tables}, which have the system table's columns, that meet all conditions.
+   */
+  record StoredRows(List<Table> tables, List<RowCondition> conditions) {}
+
+  /** Compares a column with {@code value}. */
+  record RowCondition(String columnName, String operator, Expression value) {}
 
   /** {@code rows} gives constants of exactly {@code columnTypes}, and is called once per use. */
   record VirtualTable(

@@ -44,6 +44,13 @@ final class AccessStatementBuilder {
       case AlterUserContext alter ->
           new Statement.AlterUser(
               buildRoleName(alter.roleName()), buildUserOptions(alter.userOption(), null));
+      case PostgresParser.AlterRoleSettingContext alter ->
+          new Statement.AlterRoleSetting(
+              buildRoleName(alter.roleName()),
+              alter.settingName() == null && alter.specialSetting() == null
+                  ? null
+                  : SessionStatementBuilder.buildSet(
+                      alter.settingName(), alter.specialSetting(), alter.optionValue(), false));
       case DropUserContext drop ->
           new Statement.DropUser(Tokens.getNames(drop.identifier()), drop.ifExists() != null);
       case GrantContext grant ->

@@ -9,6 +9,13 @@ public record ParsedStatement(Statement statement, String text, int tokenCount) 
     return 8 * characterCount + 256 * tokenCount;
   }
 
+  /** Returns the text for other users to see, which has no password. */
+  public String getRedactedText() {
+    return statement instanceof Statement.CreateUser || statement instanceof Statement.AlterUser
+        ? SqlParser.maskStrings(text)
+        : text;
+  }
+
   public long estimateWorkingBytes() {
     return estimateWorkingBytes(text.length(), tokenCount);
   }

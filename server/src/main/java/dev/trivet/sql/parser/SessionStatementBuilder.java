@@ -59,7 +59,8 @@ final class SessionStatementBuilder {
           new Statement.ReleaseSavepoint(Tokens.getTruncatedName(release.identifier()));
       case SetTransactionContext set ->
           new Statement.SetTransaction(buildModes(set.transactionModes()), set.session != null);
-      case SetContext set -> buildSet(set);
+      case SetContext set ->
+          buildSet(set.settingName(), set.specialSetting(), set.optionValue(), set.local != null);
       case ResetContext reset -> {
         String name = getSettingName(reset.settingName(), reset.specialSetting());
         yield name.equals("all")
@@ -102,16 +103,19 @@ final class SessionStatementBuilder {
     return new QueryBuilder().getExpressionBuilder().buildAll(arguments);
   }
 
-  private static Statement buildSet(SetContext set) {
-    String name = getSettingName(set.settingName(), set.specialSetting());
+  static Statement.SetSetting buildSet(
+      @Nullable SettingNameContext plainName,
+      @Nullable SpecialSettingContext specialName,
+      List<PostgresParser.OptionValueContext> values,
+      boolean isLocal) {
+    String name = getSettingName(plainName, specialName);
     String value =
-        set.optionValue().stream()
+        values.stream()
             .map(StatementBuilder::getOptionValue)
             .map(item -> name.equals("search_path") ? Identifiers.quoteName(item) : item)
             .collect(Collectors.joining(", "));
-    boolean isDefault =
-        set.optionValue().isEmpty() || (name.equals("timezone") && value.equals("local"));
-    return new Statement.SetSetting(name, isDefault ? null : value, set.local != null, false);
+    boolean isDefault = values.isEmpty() || (name.equals("timezone") && value.equals("local"));
+    return new Statement.SetSetting(name, isDefault ? null : value, isLocal, false);
   }
 
   private static String getSettingName(

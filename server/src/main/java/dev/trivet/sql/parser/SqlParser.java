@@ -89,6 +89,25 @@ public final class SqlParser {
     }
   }
 
+  /** Returns the tokens of {@code text}, which must parse, with a mask in place of each string. */
+  static String maskStrings(String text) {
+    StringBuilder masked = new StringBuilder();
+    int endIndex = 0;
+    for (Token token : new PostgresLexer(CharStreams.fromString(text)).getAllTokens()) {
+      if (token.getChannel() == Token.DEFAULT_CHANNEL) {
+        masked.append(token.getStartIndex() > endIndex ? " " : "");
+        masked.append(
+            switch (token.getType()) {
+              case PostgresLexer.STRING, PostgresLexer.ESCAPE_STRING, PostgresLexer.DOLLAR_STRING ->
+                  "'********'";
+              default -> token.getText();
+            });
+        endIndex = token.getStopIndex() + 1;
+      }
+    }
+    return masked.toString();
+  }
+
   static ScriptContext parseTree(String text) {
     return parseScript(tokenize(text, _ -> {}));
   }

@@ -1,0 +1,183 @@
+package dev.trivet.session.monitoring;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchBuilder;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.expression.value.Constants;
+import dev.trivet.io.Futures;
+import dev.trivet.pgcatalog.CatalogRow;
+import dev.trivet.pgcatalog.PgCatalog;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.session.Services;
+import dev.trivet.storage.table.StorageMessages.Inventory;
+import dev.trivet.storage.table.StorageMessages.ListInventory;
+import dev.trivet.storage.write.LoadTarget;
+import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.WriteSummary;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Stores the entries of a {@link HistoryBuffer} exactly once each. One thread uses it. */
+final class HistoryWriter {
+  private static final int LOAD_BUFFER_BYTES = 1 << 20;
+  private static final long MIN_FREE_BYTES = 64 << 20;
+  private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A load of the buffer's oldest {@code entryCount} entries. */
+  private record WrittenBatch(long loadId, int entryCount) {}
+
+  private final Services services;
+  private final HistoryBuffer buffer;
+
+  /** Set from the start of a commit until its outcome is known. */
+  private @Nullable WrittenBatch unresolvedBatch;
+
+  HistoryWriter(Services services, HistoryBuffer buffer) {
+    this.services = services;
+    this.buffer = buffer;
+  }
+
+  /** Drops expired tables, and stores all entries as one load. If it throws, they stay buffered. */
+  void writeBatch() {
+    resolveBatch();
+    dropExpiredTables();
+    List<HistoryEntry> entries = buffer.peekEntries();
+    if (!entries.isEmpty()) {
+      HistoryTables tables = readTables();
+      if (!tables.settings().retention().isZero()) {
+        loadEntries(tables.findOpenTable().orElseGet(() -> createTable(tables)), tables, entries);
+      }
+      buffer.removeEntries(entries.size());
+    }
+  }
+
+  /** After the abort, the load has either committed or never will. */
+  private void resolveBatch() {
+    WrittenBatch batch = unresolvedBatch;
+    if (batch == null) {
+      return;
+    }
+    services.catalog().commitChanges(List.of(new Change.AbortLoads(List.of(batch.loadId))));
+    try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
+      if (snapshot.getState().loadHistory().stream()
+          .anyMatch(
+              load ->
+                  load.loadId() == batch.loadId && load.state() == LoadRecord.State.COMMITTED)) {
+        buffer.removeEntries(batch.entryCount);
+      }
+      unresolvedBatch = null;
+    }
+  }
+
+  private void dropExpiredTables() {
+    if (HistoryTables.of(services.catalog().getLocalState(), Instant.now())
+        .findExpiredTables()
+        .isEmpty()) {
+      return;
+    }
+    try (Transaction transaction = services.transactions().begin(false)) {
+      transaction.includeConcurrentRows(true);
+      readTables().findExpiredTables().forEach(table -> transaction.dropTable(table.id(), false));
+      transaction.commit();
+    } catch (TrivetException error) {
+      // A conflict means that another coordinator has dropped one of them.
+      if (error.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+        throw error;
+      }
+    }
+  }
+
+  private Table createTable(HistoryTables tables) {
+    try (Transaction transaction = services.transactions().begin(false)) {
+      Table table =
+          transaction.createTable(
+              tables.getNextName(), HistoryTables.createLayout(), ObjectProperties.INTERNAL);
+      transaction.commit();
+      return table;
+    } catch (TrivetException error) {
+      return readTables().tables().stream()
+          .filter(table -> table.name().equals(tables.getNextName()))
+          .findAny()
+          .orElseThrow(() -> error);
+    }
+  }
+
+  private HistoryTables readTables() {
+    try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
+      snapshot.checkNotBehind();
+      return HistoryTables.of(snapshot.getState(), Instant.now());
+    }
+  }
+
+  private void loadEntries(Table table, HistoryTables tables, List<HistoryEntry> entries) {
+    try (Transaction transaction = services.transactions().begin(false)) {
+      Load load = transaction.beginLoad(table.id(), null);
+      WriteSummary summary = sendRows(load.getTarget(), entries);
+      checkFreeSpace(
+          load.getTarget(),
+          summary,
+          tables.tables().stream().mapToLong(Table::getStoredBytes).sum());
+      load.finish(summary);
+      unresolvedBatch = new WrittenBatch(load.getTarget().loadId(), entries.size());
+      transaction.commit();
+      unresolvedBatch = null;
+    }
+  }
+
+  /** The summary has no sample, which would take from the budget for the samples of user tables. */
+  private WriteSummary sendRows(LoadTarget target, List<HistoryEntry> entries) {
+    LoadWriter writer =
+        LoadWriter.createOnCoordinator(services.transport(), target, LOAD_BUFFER_BYTES);
+    BatchBuilder builder = new BatchBuilder(target.layout().getTypes());
+    for (int index = 0; index < entries.size(); index++) {
+      CatalogRow row = entries.get(index).createRow();
+      List<Expression> values =
+          PgCatalog.createHistoryTable(() -> Stream.of(row)).rows().get().findFirst().orElseThrow();
+      for (int column = 0; column < values.size(); column++) {
+        Constants.append((Constant) values.get(column), builder.getColumn(column));
+      }
+      builder.endRow();
+      if (builder.isFull(Batch.DEFAULT_ROW_COUNT) || index == entries.size() - 1) {
+        writer.accept(builder.build());
+        builder.clear();
+      }
+    }
+    writer.finish();
+    WriteSummary summary = writer.getSummary();
+    return new WriteSummary(
+        summary.bucketRowCounts(), summary.failedNodes(), summary.statistics().shrinkSample(0));
+  }
+
+  /** Throws unless each replica has room for another {@code storedBytes}, as a merge may need. */
+  private void checkFreeSpace(LoadTarget target, WriteSummary summary, long storedBytes) {
+    List<String> nodeIds =
+        target.replicaMap().getReplicas(summary.getBuckets().stream().findFirst().orElseThrow());
+    Map<String, CompletableFuture<Inventory>> calls =
+        services.transport().callAll(nodeIds, new ListInventory());
+    Futures.awaitQuietly(calls.values(), INVENTORY_TIMEOUT);
+    Futures.getResults(calls)
+        .forEach(
+            (nodeId, inventory) -> {
+              if (inventory.freeBytes() < MIN_FREE_BYTES + storedBytes) {
+                throw new TrivetException(
+                    SqlState.DISK_FULL,
+                    "%s has %d free bytes, and the query history needs %d"
+                        .formatted(nodeId, inventory.freeBytes(), MIN_FREE_BYTES + storedBytes));
+              }
+            });
+  }
+}

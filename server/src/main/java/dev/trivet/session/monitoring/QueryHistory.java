@@ -1,0 +1,106 @@
+package dev.trivet.session.monitoring;
+
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.User;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.query.QueryProgress;
+import dev.trivet.session.Services;
+import dev.trivet.session.monitoring.HistoryEntry.Origin;
+import dev.trivet.sql.Identifiers;
+import java.net.InetAddress;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns one coordinator's statements and failed logins into history entries. Thread-safe. */
+public final class QueryHistory {
+  private static final Logger LOG = LoggerFactory.getLogger(QueryHistory.class);
+  private static final int HEAP_BYTES_PER_BUFFER_BYTE = 32;
+
+  private final Services services;
+  private final QueryLog log;
+  private final HistoryBuffer buffer =
+      new HistoryBuffer(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFER_BYTE, this::createGapEntry);
+
+  public QueryHistory(Services services, QueryLog log) {
+    this.services = services;
+    this.log = log;
+  }
+
+  /** The user {@code userName}, if there is one, sees the entry too. */
+  public void recordFailedLogin(
+      String userName, String applicationName, InetAddress address, TrivetException error) {
+    User user = services.catalog().getLocalState().users().get(userName);
+    Origin origin =
+        new Origin(
+            user == null ? ObjectIds.NONE : user.id(),
+            null,
+            Identifiers.truncateName(applicationName),
+            address.getHostAddress());
+    buffer.addEntry(createEvent("LOGIN", Identifiers.truncateName(userName), origin, error), true);
+  }
+
+  void recordStatement(
+      QueryStatus status,
+      Origin origin,
+      @Nullable String tag,
+      @Nullable SqlState sqlState,
+      QueryProgress progress,
+      boolean isAudited) {
+    boolean hasPlan = progress.getPlan().isPresent();
+    boolean keepsPlan = hasPlan && isSlow(status);
+    buffer.addEntry(
+        new HistoryEntry(
+            status,
+            origin,
+            tag,
+            sqlState,
+            hasPlan ? QueryMeasurements.summarizeAsync(progress, keepsPlan) : null,
+            keepsPlan),
+        isAudited);
+  }
+
+  HistoryBuffer getBuffer() {
+    return buffer;
+  }
+
+  private boolean isSlow(QueryStatus status) {
+    return 1000 * status.elapsedSeconds()
+        >= HistorySettings.of(services.catalog().getLocalState()).planThreshold().toMillis();
+  }
+
+  private HistoryEntry createGapEntry(long droppedCount) {
+    String message =
+        "the query history lacks %d statements, because its buffer was full"
+            .formatted(droppedCount);
+    LOG.warn(message);
+    return createEvent(
+        "HISTORY GAP",
+        "",
+        new Origin(ObjectIds.NONE, null, "", null),
+        new TrivetException(SqlState.INSUFFICIENT_RESOURCES, message));
+  }
+
+  private HistoryEntry createEvent(
+      String tag, String userName, Origin origin, TrivetException error) {
+    QueryStatus status =
+        new QueryStatus(
+            log.createId(),
+            services.transport().getNodeId(),
+            0,
+            userName,
+            QueryRecord.State.FAILED.toString(),
+            ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+            0,
+            null,
+            null,
+            0,
+            "",
+            "%.400s".formatted(error.getMessage()));
+    return new HistoryEntry(status, origin, tag, error.getSqlState(), null, false);
+  }
+}

@@ -1,0 +1,131 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Table;
+import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.session.monitoring.HistoryService;
+import dev.trivet.storage.table.StoredColumns;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Each statement must reach the history exactly once, unless its coordinator crashes first. */
+class QueryHistoryFaultTest extends ClusterFixture {
+  private static final String MARKERS =
+      "SELECT query FROM system.query_history WHERE query LIKE 'SET lock_timeout%'";
+
+  private final List<String> expectedTexts = new ArrayList<>();
+
+  @Test
+  void survivesSeededFaultsDuringItsWritesAndAMergeAndAResize() throws SQLException {
+    startCluster(3, 4);
+    Random random = new Random(1340);
+    for (int round = 0; round < 6; round++) {
+      for (String coordinatorId : cluster.getCoordinatorIds()) {
+        runMarker(coordinatorId);
+      }
+      CompletableFuture<?> writes =
+          CompletableFuture.runAsync(this::flushHistory, Thread::startVirtualThread);
+      Clock.getSystemClock().sleep(Duration.ofMillis(random.nextInt(60)));
+      if (round % 2 == 0) {
+        String workerId = cluster.getWorkerIds().get(random.nextInt(4));
+        cluster.killNode(workerId);
+        Futures.await(writes);
+        cluster.startNode(workerId);
+      } else {
+        String coordinatorId = cluster.getCoordinatorIds().get(random.nextInt(3));
+        try (SqlClient isolated = new SqlClient(cluster.connect(coordinatorId))) {
+          cluster.partitionNodes(Set.of(coordinatorId));
+          runMarker(isolated);
+          Futures.await(writes);
+          cluster.healNetwork();
+        }
+      }
+      cluster.waitUntilReady();
+    }
+    assertHistoryIsComplete();
+
+    while (getHistoryTable().loads().stream()
+        .allMatch(load -> load.columns().equals(StoredColumns.IDENTITY))) {
+      runMarker("coordinator-0");
+      flushHistory();
+    }
+    assertHistoryIsComplete();
+
+    String addedId = cluster.addWorker(1);
+    cluster.waitUntilReady();
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CALL trivet.add_workers('%s')".formatted(addedId));
+      client.execute("CALL trivet.split_buckets()");
+      runMarker(client);
+    }
+    assertHistoryIsComplete();
+
+    cluster.cutPower(cluster.getNodeIds());
+    cluster.getNodeIds().forEach(cluster::startNode);
+    cluster.waitUntilReady();
+    assertHistoryIsComplete();
+  }
+
+  @Test
+  void statementsSucceedWhileNoBatchCanCommit() throws SQLException {
+    startCluster(1, 2);
+    runMarker("coordinator-0");
+    assertHistoryIsComplete();
+    cluster.killNode("worker-0");
+
+    runMarker("coordinator-0");
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.assertRows(MARKERS, expectedTexts.getFirst());
+    }
+
+    cluster.startNode("worker-0");
+    cluster.waitUntilReady();
+    assertHistoryIsComplete();
+  }
+
+  private void runMarker(String coordinatorId) throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect(coordinatorId))) {
+      runMarker(client);
+    }
+  }
+
+  /** Runs a distinct statement that needs neither a quorum nor a worker. */
+  private void runMarker(SqlClient client) throws SQLException {
+    expectedTexts.add("SET lock_timeout = " + expectedTexts.size());
+    client.execute(expectedTexts.getLast());
+  }
+
+  private void flushHistory() {
+    HistoryService.flushCoordinators(
+        cluster.getCoordinator("coordinator-0").getSessions().getServices());
+  }
+
+  private Table getHistoryTable() {
+    return listHistoryTables().getFirst();
+  }
+
+  private List<Table> listHistoryTables() {
+    try (CatalogSnapshot snapshot = openSnapshot("coordinator-0")) {
+      return snapshot.getTables().stream().filter(Table::isInternal).toList();
+    }
+  }
+
+  private void assertHistoryIsComplete() throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      InProcessCluster.waitUntil(
+          "the history has every statement",
+          () -> client.selectRows(MARKERS).containsAll(expectedTexts));
+      assertThat(client.selectRows(MARKERS)).containsExactlyInAnyOrderElementsOf(expectedTexts);
+    }
+  }
+}
