@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       ShapesCommand.class,
       AdaptationCommand.class,
+      FairnessCommand.class,
       ResourcesCommand.class,
       DifferentialCommand.class,
       SqlLogicTestCommand.class,
