@@ -13,8 +13,8 @@ export function formatCount(count, separator = "") {
   return `${scaled.toFixed(prefixIndex > 0 && scaled < 99.95 ? 1 : 0)}${separator}${PREFIXES[prefixIndex]}`;
 }
 
-const formatBytes = (bytes) => (bytes ? `${formatCount(bytes, " ")}B` : "");
-const formatDuration = (seconds) => (seconds < 1 ? `${Math.round(1000 * seconds)} ms` : `${seconds.toFixed(1)} s`);
+export const formatBytes = (bytes) => (bytes ? `${formatCount(bytes, " ")}B` : "");
+export const formatDuration = (seconds) => (seconds < 1 ? `${Math.round(1000 * seconds)} ms` : `${seconds.toFixed(1)} s`);
 
 function renderOperator(operator, maxBusySeconds, indentPixels) {
   const description = operator.depth === 0

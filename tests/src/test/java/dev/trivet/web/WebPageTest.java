@@ -17,6 +17,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WebPageTest {
   private static final String HEADER = "//header";
   private static final String PANEL = "//*[@id='detail']";
+  private static final String HISTORY = "//*[@id='history']";
   private static final String CANCEL_BUTTON = PANEL + "/button";
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(30);
 
@@ -91,6 +93,7 @@ class WebPageTest {
   @Test
   void focusSurvivesRefreshesAndKeysCancelTheQuery() throws SQLException {
     CompletableFuture<?> focused = startEndlessQuery(0, "focused", "57014");
+    browser.typeKey(Browser.TAB); // The link to the history.
     browser.typeKey(Browser.TAB);
     CompletableFuture<?> inserted = startEndlessQuery(0, "inserted", "08006");
     waitForRefresh("focused");
@@ -167,6 +170,43 @@ class WebPageTest {
         List.of("//*[@id='operators']", getRowPath(label), getRowPath(label) + "//a")) {
       assertThat(browser.evaluateExpression(path, isUnclipped).asBoolean()).as(path).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1280, 1440})
+  void searchesAndSortsTheHistory(int windowWidth) throws SQLException, IOException {
+    String table = "searched" + windowWidth;
+    SqlClient client = connectTo(1);
+    client.execute(
+        "CREATE TABLE %s AS SELECT i AS id FROM generate_series(1, 100000) i".formatted(table));
+    client.execute("SET statement_timeout = '3s'");
+    client.assertError(
+        "SELECT max(md5((a.id + b.id)::text)) FROM %1$s a, %1$s b".formatted(table), "57014");
+    client.execute("RESET statement_timeout");
+    client.execute("SELECT '<img src=x>' FROM %s LIMIT 7".formatted(table));
+    openPage(windowWidth);
+
+    browser.clickElement(HEADER + "//a");
+    browser.waitForText(HISTORY, "Statements 1 to");
+    submitSearch("text", table.toUpperCase(Locale.ROOT));
+    browser.waitForText(HISTORY, "(?s)<img src=x>.*md5.*CREATE TABLE.*Statements 1 to 3$");
+    browser.clickElement(HISTORY + "//a[.='Rows']");
+    browser.waitForText(HISTORY, "(?s)CREATE TABLE.*<img src=x>.*md5.*Statements 1 to 3$");
+    browser.clickElement(HISTORY + "//a[.='Rows']");
+    browser.waitForText(HISTORY, "(?s)md5.*<img src=x>.*CREATE TABLE.*Statements 1 to 3$");
+    browser.clickElement(HISTORY + "//button");
+    browser.waitForText(HISTORY, "(?s)on coordinator-1.*statement timeout.*Scan " + table);
+
+    browser.saveScreenshot(Path.of("target", "screenshots", table + ".png"));
+    String clippedTexts =
+        """
+        [element, ...element.querySelectorAll("th, td, span")]
+          .filter(part => part.scrollWidth > part.clientWidth || part.scrollHeight > part.clientHeight)
+          .map(part => part.innerText).join()
+        """;
+    assertThat(browser.evaluateExpression(HISTORY, clippedTexts).asString()).isEmpty();
+    submitSearch("user", "nobody");
+    browser.waitForText(HISTORY, "No statement matches");
   }
 
   @Test
@@ -293,6 +333,12 @@ class WebPageTest {
   /** Returns the XPath of the row of the query that has the string literal {@code label}. */
   private static String getRowPath(String label) {
     return "//*[@id='queries']/tr[contains(., \"'%s'\")]".formatted(label);
+  }
+
+  private static void submitSearch(String fieldName, String text) {
+    browser.clickElement("//input[@name='" + fieldName + "']");
+    text.chars().mapToObj(Character::toString).forEach(browser::typeKey);
+    browser.typeKey(Browser.ENTER);
   }
 
   private static void selectQuery(String label) {
