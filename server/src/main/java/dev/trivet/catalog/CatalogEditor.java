@@ -360,6 +360,7 @@ final class CatalogEditor {
     putTable(
         table
             .withLoads(loads, table.statistics().merge(commit.statistics()))
+            .withAppendLog(table.appendLog().addCommit(table, commit, version))
             .withRowsVersion(loads.size() > table.loads().size() ? version : table.rowsVersion()));
   }
 

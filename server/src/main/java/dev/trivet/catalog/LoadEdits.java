@@ -76,6 +76,7 @@ final class LoadEdits {
     }
     return table
         .withLoads(replaceSources(table, table.loads(), compact), table.statistics())
+        .withAppendLog(table.appendLog().replaceLoads(sourceIds, compact.load()))
         .withDeletionLoads(table.deletionLoads());
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,13 +36,15 @@ public record Table(
     long rowsVersion,
     long alterationCount,
     ObjectProperties properties,
-    @Nullable Materialization materialization)
+    @Nullable Materialization materialization,
+    AppendLog appendLog)
     implements StoredRelation {
   public Table {
     // Snapshots of formats 1 to 3 have none.
     deletionLoads = Objects.requireNonNullElse(deletionLoads, List.of());
     // Snapshots of formats 1 to 5 have none.
     properties = Objects.requireNonNullElse(properties, ObjectProperties.LEGACY);
+    appendLog = Objects.requireNonNullElse(appendLog, AppendLog.EMPTY);
   }
 
   public static Table createEmpty(long id, String name, TableLayout layout) {
@@ -55,7 +58,8 @@ public record Table(
         0,
         0,
         ObjectProperties.LEGACY,
-        null);
+        null,
+        AppendLog.EMPTY);
   }
 
   @Override
@@ -89,7 +93,8 @@ public record Table(
         rowsVersion,
         alterationCount,
         newProperties,
-        materialization);
+        materialization,
+        appendLog);
   }
 
   @Override
@@ -126,13 +131,52 @@ public record Table(
         rowsVersion,
         alterationCount,
         properties,
-        materialization);
+        materialization,
+        appendLog);
   }
 
   /** Returns this table with {@code mapper}, which keeps ids and rows, applied to every load. */
   public Table mapStoredLoads(UnaryOperator<StoredLoad> mapper) {
     return withLoads(loads.stream().map(mapper).toList(), statistics)
         .withDeletionLoads(deletionLoads.stream().map(mapper).toList());
+  }
+
+  /**
+   * Returns the loads that were committed since {@code watermark}. It is empty if the table has
+   * changed in another way too, or if the log has dropped some of them.
+   */
+  public Optional<List<AppendLog.Append>> findAppendsSince(TableWatermark watermark) {
+    return appendLog.findSince(watermark, this);
+  }
+
+  /**
+   * Returns a table of some loads, for an internal query. The negative {@code internalId} is also
+   * its schema, so that it replaces no stored table of the same name.
+   */
+  public Table selectLoads(
+      long internalId,
+      String nameSuffix,
+      Predicate<StoredLoad> isSelected,
+      TableStatistics newStatistics) {
+    return createEmpty(internalId, name + nameSuffix, layout)
+        .withProperties(properties.withSchema(internalId))
+        .withLoads(loads.stream().filter(isSelected).toList(), newStatistics)
+        .withDeletionLoads(deletionLoads);
+  }
+
+  Table withAppendLog(AppendLog newLog) {
+    return new Table(
+        id,
+        name,
+        layout,
+        loads,
+        deletionLoads,
+        statistics,
+        rowsVersion,
+        alterationCount,
+        properties,
+        materialization,
+        newLog);
   }
 
   Table withMaterialization(Materialization newMaterialization) {
@@ -146,7 +190,8 @@ public record Table(
         rowsVersion,
         alterationCount,
         properties,
-        newMaterialization);
+        newMaterialization,
+        appendLog);
   }
 
   Table withRowsVersion(long version) {
@@ -160,7 +205,8 @@ public record Table(
         version,
         alterationCount,
         properties,
-        materialization);
+        materialization,
+        appendLog);
   }
 
   /** Returns this table with those of {@code candidates} that its loads refer to. */
@@ -181,7 +227,8 @@ public record Table(
         rowsVersion,
         alterationCount,
         properties,
-        materialization);
+        materialization,
+        appendLog);
   }
 
   Table withDefinition(String newName, TableLayout newLayout) {
@@ -195,6 +242,7 @@ public record Table(
         rowsVersion,
         alterationCount + 1,
         properties,
-        materialization);
+        materialization,
+        appendLog);
   }
 }

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
+import dev.trivet.catalog.AppendLog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -302,7 +303,8 @@ public final class RowChange {
         source.rowsVersion(),
         source.alterationCount(),
         source.properties(),
-        null);
+        null,
+        AppendLog.EMPTY);
   }
 
   private Load startLoad(LoadDefinition definition) {

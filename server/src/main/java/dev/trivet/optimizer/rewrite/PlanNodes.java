@@ -112,6 +112,13 @@ public final class PlanNodes {
     return all;
   }
 
+  /** Returns the sort that only projections follow, and that therefore orders the result. */
+  public static @Nullable Sort findResultSort(PlanNode node) {
+    return node instanceof Project project
+        ? findResultSort(project.input())
+        : node instanceof Sort sort ? sort : null;
+  }
+
   public static boolean dropsRows(Sort sort) {
     return sort.offset() > 0 || sort.limit() != Sort.NO_LIMIT;
   }

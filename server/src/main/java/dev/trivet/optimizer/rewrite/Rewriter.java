@@ -21,15 +21,20 @@ public final class Rewriter {
       List<Column> resultColumns,
       ColumnAllocator allocator,
       ToLongFunction<Scan> tableRowCounts) {
-    PlanNode plan = SharedInputs.inlineCheapInputs(root);
-    plan = PlanNodes.transformBottomUp(plan, Simplifier::simplify);
-    plan = SharedFilters.pushIntoSharedInputs(PredicatePushdown.push(plan, List.of()));
-    plan = ColumnPruner.prune(plan, resultColumns);
+    PlanNode plan = normalize(root, resultColumns);
     plan = PlanNodes.transformBottomUp(plan, RankLimits::rewrite);
     plan = PlanNodes.transformBottomUp(plan, new DistinctAggregates(allocator)::rewrite);
     plan = PlanNodes.transformBottomUp(plan, new AggregateSimplifier(allocator)::rewrite);
     plan = new NumericSplitting(allocator).splitPlan(plan);
     plan = new DecimalNarrowing(allocator, tableRowCounts).narrowPlan(plan);
+    return ColumnPruner.prune(plan, resultColumns);
+  }
+
+  /** Applies the rewrites that keep every type and call. The result may be rewritten again. */
+  public static PlanNode normalize(PlanNode root, List<Column> resultColumns) {
+    PlanNode plan = SharedInputs.inlineCheapInputs(root);
+    plan = PlanNodes.transformBottomUp(plan, Simplifier::simplify);
+    plan = SharedFilters.pushIntoSharedInputs(PredicatePushdown.push(plan, List.of()));
     return ColumnPruner.prune(plan, resultColumns);
   }
 }

@@ -13,7 +13,6 @@ import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.SortKey;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the fastest distributed plan for a rewritten logical plan. */
 public final class PlanSearch {
@@ -40,7 +39,7 @@ public final class PlanSearch {
 
   /** Plans {@code root}. A {@link Sort} that only projections follow gives the result's order. */
   public Result search(PlanNode root, List<Column> resultColumns) {
-    Sort sort = findResultSort(root);
+    Sort sort = PlanNodes.findResultSort(root);
     Candidate best;
     if (sort == null) {
       best = planner.plan(root).getFastest();
@@ -79,12 +78,6 @@ public final class PlanSearch {
         builder.createPrediction(result, model.getDeliverySeconds(result.size())),
         builder.getCorrections(),
         builder.getTrace());
-  }
-
-  private static @Nullable Sort findResultSort(PlanNode node) {
-    return node instanceof Project project
-        ? findResultSort(project.input())
-        : node instanceof Sort sort ? sort : null;
   }
 
   /**

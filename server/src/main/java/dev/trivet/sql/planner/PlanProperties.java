@@ -108,6 +108,10 @@ public final class PlanProperties {
             .anyMatch(node -> node instanceof PlanNode.Join join && join.type() == JoinType.SINGLE);
   }
 
+  public static boolean hasVolatileCall(PlanNode plan) {
+    return streamExpressions(plan).anyMatch(ExpressionProperties::isVolatile);
+  }
+
   /**
    * Returns whether each evaluation of {@code plan} calls a volatile function again. A shared input
    * is evaluated once, unless it reads one of {@code outerColumns}.
