@@ -16,6 +16,11 @@ public interface Clock {
   /** Returns milliseconds since the Unix epoch. */
   long getEpochMillis();
 
+  /** Returns microseconds since the Unix epoch. */
+  default long getEpochMicros() {
+    return getEpochMillis() * 1000;
+  }
+
   /** Runs {@code task}, which must not block, after at least {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);
 

@@ -1,6 +1,8 @@
 package dev.trivet.io;
 
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +21,11 @@ public record SystemClock(ScheduledExecutorService timer) implements Clock {
   @Override
   public long getNanoTime() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long getEpochMicros() {
+    return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
   }
 
   @Override

@@ -289,7 +289,11 @@ public final class Storage implements AutoCloseable {
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
 
-  private Inventory listInventory() {
+  public long getFreeBytes() {
+    return diskSet.getFreeBytes();
+  }
+
+  public Inventory listInventory() {
     return new Inventory(
         legacyLoads.listVisibleLoads(),
         staging.listLoadIds(),

@@ -18,6 +18,7 @@ import dev.trivet.node.NodeMessages.WorkerUsage;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.OomKillMonitor;
 import dev.trivet.node.RateService;
+import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.scan.BufferCache;
 import java.nio.file.Path;
@@ -60,6 +61,8 @@ public final class Worker implements AutoCloseable {
                 /* needsAdmission= */ true));
     DiskGuard diskGuard = node.addService(new DiskGuard(node, readFileSystemId));
     storage.setDiskCheck(diskGuard);
+    SpaceGuard spaceGuard = new SpaceGuard(node, storage);
+    node.getDisks().forEach(disk -> disk.setSpaceGuard(spaceGuard::awaitSpace));
     ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
     fragments =
         node.addService(

@@ -2,6 +2,7 @@ package dev.trivet.catalog;
 
 import dev.trivet.storage.table.CatalogHistory;
 import java.util.List;
+import java.util.function.Function;
 
 /** The replicated catalog, as any coordinator reads and writes it. */
 public interface Catalog {
@@ -10,6 +11,11 @@ public interface Catalog {
    * CANNOT_CONNECT_NOW} without a quorum; it never returns an old version instead.
    */
   CatalogSnapshot openSnapshot();
+
+  /**
+   * Returns a snapshot that leases only the table which {@code selectTable} derives from a new one.
+   */
+  CatalogSnapshot openTableSnapshot(Function<CatalogSnapshot, Table> selectTable);
 
   /**
    * Commits {@code changes} as one entry and returns its version. Throws {@code

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,7 @@ final class CatalogEditor {
   private final long entryId;
   private final Map<String, Table> tables;
   private final ObjectEditor objects;
+  private final RetentionEditor retention;
   private final Map<Long, ReplicaMap> replicaMaps;
   private final Map<Long, LoadRecord> runningLoads;
   private final List<LoadRecord> loadHistory;
@@ -49,7 +52,7 @@ final class CatalogEditor {
   private boolean hasDeletedRows;
   private boolean lacksSingleRecord;
 
-  CatalogEditor(CatalogState state, long idOffset) {
+  CatalogEditor(CatalogState state, long idOffset, long clockMicros) {
     initialState = state;
     version = state.version() + 1;
     entryId = idOffset + version;
@@ -58,6 +61,7 @@ final class CatalogEditor {
     placement = state.placement();
     objects = new ObjectEditor(state);
     tables = objects.tables();
+    retention = new RetentionEditor(state.retention(), objects, clockMicros);
     replicaMaps = new HashMap<>(state.replicaMaps());
     runningLoads = new HashMap<>(state.runningLoads());
     loadHistory = new ArrayList<>(state.loadHistory());
@@ -98,7 +102,12 @@ final class CatalogEditor {
       case Change.RequireEpoch require -> requireEpoch(require.epoch());
       case Change.RequireRunning require -> requireRunning(require.loadId());
       case Change.Require require -> require.preconditions().forEach(this::addPrecondition);
-      case Change.CreateTable create -> objects.createTable(create);
+      case Change.CreateTable create ->
+          retention.editHistory(objects.createTable(create)).recordCreation();
+      case Change.UndropTable undrop ->
+          objects.restoreTable(
+              retention.undropTable(undrop.tableId()).withRowsVersion(version), undrop);
+      case Change.ReleaseHistory release -> retention.releaseHistory(release);
       case Change.DropTable drop -> dropTable(getTable(tables, drop.tableId()), drop.cascade());
       case Change.TruncateTable truncate -> truncateTable(getTable(tables, truncate.tableId()));
       case Change.CreateView create -> objects.createView(create.view(), create.replace());
@@ -119,7 +128,7 @@ final class CatalogEditor {
       case Change.RenameTable(long tableId, long schemaId, String newName) ->
           renameTable(getTable(tables, tableId), schemaId, newName);
       case Change.AddColumn add ->
-          putTable(ColumnEdits.addColumn(getTable(tables, add.tableId()), add.column()));
+          putTable(ColumnEdits.addColumn(getTable(tables, add.tableId()), add.column(), retention));
       case Change.DropColumn(long tableId, int index) ->
           dropColumn(getTable(tables, tableId), index);
       case Change.RenameColumn(long tableId, int index, String newName) ->
@@ -136,9 +145,11 @@ final class CatalogEditor {
         tables.values().stream().sorted(Comparator.comparingLong(Table::id)).toList(),
         Table::statistics,
         (table, shrunk) -> tables.put(table.getKey(), table.withLoads(table.loads(), shrunk)));
+    Retention newRetention = retention.buildRetention();
     Set<Long> usedMapIds =
-        tables.values().stream()
-            .flatMap(Table::streamStoredLoads)
+        Stream.concat(
+                tables.values().stream().flatMap(Table::streamStoredLoads),
+                newRetention.streamStoredLoads())
             .map(StoredLoad::replicaMapId)
             .collect(Collectors.toSet());
     replicaMaps.keySet().retainAll(usedMapIds);
@@ -158,19 +169,22 @@ final class CatalogEditor {
         labels,
         null,
         lacksSingleRecord,
-        buildRemovalState(),
-        disksByNode);
+        buildRemovalState(newRetention),
+        disksByNode,
+        newRetention);
   }
 
   /** A start counts too, because the history does not say which workers have stored it. */
-  private RemovalState buildRemovalState() {
+  private RemovalState buildRemovalState(Retention newRetention) {
     if (CatalogHistory.isConfirmationOffset(entryId - version)) {
       return tables.values().stream().anyMatch(table -> !table.loads().isEmpty())
           ? removals.withStart(version)
           : removals;
     }
     return collectChangedLoadIds(tables, initialState.tables())
-            .containsAll(collectChangedLoadIds(initialState.tables(), tables))
+                .containsAll(collectChangedLoadIds(initialState.tables(), tables))
+            && newRetention.streamStoredLoads().count()
+                >= initialState.retention().streamStoredLoads().count()
         ? removals
         : removals.withRemoval(version);
   }
@@ -235,7 +249,7 @@ final class CatalogEditor {
   private void dropColumn(Table table, int columnIndex) {
     // An entry from before format 5 verifies no label, and must replay with its original outcome.
     hasDeletedRows |= !verifiedLabels.isEmpty() && hasPermanentRows(table);
-    putTable(ColumnEdits.dropColumn(table, columnIndex));
+    putTable(ColumnEdits.dropColumn(table, columnIndex, retention));
   }
 
   private void initializeCatalog(Change.Initialize initialize) {
@@ -270,6 +284,10 @@ final class CatalogEditor {
       loadHistory.removeIf(load -> load.tableId() == table.id());
       runningLoads.values().removeIf(load -> load.tableId() == table.id());
     }
+    objects
+        .database()
+        .findSchema(table.getSchemaId())
+        .ifPresent(schema -> retention.editHistory(table).recordDrop(table, schema.name()));
     hasDeletedRows |= hasPermanentRows(table);
   }
 
@@ -300,6 +318,7 @@ final class CatalogEditor {
             .withLoads(List.of(), table.statistics().scaleRows(0))
             .withDeletionLoads(List.of())
             .withRowsVersion(hasRows ? version : table.rowsVersion()));
+    retention.editHistory(table).recordRemoval(table, getTable(tables, table.id()));
   }
 
   private void abortLoad(long loadId) {
@@ -356,6 +375,11 @@ final class CatalogEditor {
         loads.add(marksRows ? assignLabelId(load, record) : load);
       }
     }
+    HistoryEditor tableHistory = retention.editHistory(table);
+    loads.stream()
+        .skip(table.loads().size())
+        .map(StoredLoad::loadId)
+        .forEach(tableHistory::recordLoad);
     commit.replicaMaps().forEach(map -> replicaMaps.putIfAbsent(map.id(), map));
     putTable(
         table
@@ -391,9 +415,11 @@ final class CatalogEditor {
     hasDeletedRows |= !isTemporary(delete.tableId());
     checkSkippedLoad();
     runningLoads.remove(delete.load().loadId());
-    putLoads(
-        LoadEdits.deleteRows(getTable(tables, delete.tableId()), delete).withRowsVersion(version),
-        delete.replicas());
+    Table table = getTable(tables, delete.tableId());
+    Table changed = LoadEdits.deleteRows(table, delete).withRowsVersion(version);
+    retention.editHistory(table).recordLoad(delete.load().loadId());
+    retention.editHistory(table).recordRemoval(table, changed);
+    putLoads(changed, delete.replicas());
   }
 
   /** To a transaction that has read {@code newName}, these are other rows. */
@@ -408,7 +434,11 @@ final class CatalogEditor {
   }
 
   private void moveReplicas(Change.MoveReplicas move) {
-    putLoads(LoadEdits.moveReplicas(getTable(tables, move.tableId()), move), move.replicas());
+    UnaryOperator<StoredLoad> mover = load -> LoadEdits.moveReplicas(load, move);
+    replicaMaps.putIfAbsent(move.replicas().id(), move.replicas());
+    if (!retention.mapStoredLoads(move.tableId(), mover)) {
+      putTable(getTable(tables, move.tableId()).mapStoredLoads(mover));
+    }
   }
 
   private void compactLoads(Change.CompactLoads compact) {
@@ -417,9 +447,10 @@ final class CatalogEditor {
             .filter(load -> !compact.unaffectedLoadIds().contains(load.loadId()))
             .anyMatch(load -> load.deletion() && load.tableId() == compact.tableId());
     runningLoads.remove(compact.load().loadId());
-    putLoads(
-        LoadEdits.compactLoads(getTable(tables, compact.tableId()), compact, hasRowChange),
-        compact.replicas());
+    Table table = getTable(tables, compact.tableId());
+    Table compacted = LoadEdits.compactLoads(table, compact, hasRowChange);
+    retention.editHistory(table).recordMerge(table, compacted, compact);
+    putLoads(compacted, compact.replicas());
   }
 
   private void putLoads(Table table, ReplicaMap replicas) {

@@ -69,7 +69,8 @@ public final class CatalogSnapshot implements AutoCloseable {
             null,
             false,
             RemovalState.NONE,
-            Map.of());
+            Map.of(),
+            Retention.NONE);
     return new CatalogSnapshot(state, () -> {});
   }
 
@@ -138,8 +139,10 @@ public final class CatalogSnapshot implements AutoCloseable {
   /** Returns the placement that queries plan by: during a split, that of the unsplit buckets. */
   public Placement getScanPlacement() {
     Placement placement = getPlacement();
+    // Retained loads are never split, and count only in a query that reads them.
     return placement.withCoarserBuckets(
         state.replicaMaps().values().stream()
+            .filter(map -> map.getBucketCount() < placement.getBucketCount() && hasLiveLoad(map))
             .mapToInt(ReplicaMap::getBucketCount)
             .min()
             .orElse(placement.getBucketCount()));
@@ -191,6 +194,12 @@ public final class CatalogSnapshot implements AutoCloseable {
     if (!closed.getAndSet(true)) {
       releaseLease.run();
     }
+  }
+
+  private boolean hasLiveLoad(ReplicaMap map) {
+    return state.tables().values().stream()
+        .flatMap(Table::streamStoredLoads)
+        .anyMatch(load -> load.replicaMapId() == map.id());
   }
 
   private static <T> List<T> getSortedValues(Map<String, T> valuesByKey) {

@@ -8,9 +8,13 @@ import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredLoad;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +50,8 @@ public record CatalogState(
     Change.@Nullable ConfirmRemoval lastRemoval,
     boolean lacksSingleRecord,
     RemovalState removals,
-    Map<String, List<DiskRecord>> disksByNode)
+    Map<String, List<DiskRecord>> disksByNode,
+    Retention retention)
     implements CatalogObjects {
   public static final CatalogState EMPTY =
       new CatalogState(
@@ -65,7 +70,8 @@ public record CatalogState(
           null,
           false,
           RemovalState.NONE,
-          Map.of());
+          Map.of(),
+          Retention.NONE);
 
   /**
    * The version that committed a label, its first load, and the tables of all its loads.
@@ -129,6 +135,7 @@ public record CatalogState(
     removals = Objects.requireNonNullElse(removals, RemovalState.NONE);
     // Snapshots of formats 1 to 5 have none.
     disksByNode = Objects.requireNonNullElse(disksByNode, Map.of());
+    retention = Objects.requireNonNullElse(retention, Retention.NONE);
     if (lastRemoval != null) {
       removals = removals.withConfirmation(lastRemoval);
       lastRemoval = null;
@@ -158,11 +165,34 @@ public record CatalogState(
     }
   }
 
-  /** Returns the loads of all tables, by id. */
+  /**
+   * Returns every load that has files, by id: those of {@link #getLiveLoads}, and retained ones.
+   */
   public Map<Long, StoredLoad> getStoredLoads() {
+    Map<Long, StoredLoad> loads = getLiveLoads();
+    retention.streamStoredLoads().forEach(load -> loads.put(load.loadId(), load));
+    return loads;
+  }
+
+  /** Returns the id of the table of each of {@link #getStoredLoads}, the live ones first. */
+  public SequencedMap<StoredLoad, Long> getTableIdsByLoad() {
+    SequencedMap<StoredLoad, Long> tableIds = new LinkedHashMap<>();
+    new TreeMap<>(tables)
+        .values()
+        .forEach(
+            table -> table.streamStoredLoads().forEach(load -> tableIds.put(load, table.id())));
+    retention
+        .histories()
+        .forEach((id, past) -> past.streamStoredLoads().forEach(load -> tableIds.put(load, id)));
+    return tableIds;
+  }
+
+  /** Returns the loads of all tables, by id. The tables of one query may share loads. */
+  public Map<Long, StoredLoad> getLiveLoads() {
     return tables.values().stream()
         .flatMap(Table::streamStoredLoads)
-        .collect(Collectors.toMap(StoredLoad::loadId, load -> load));
+        .collect(
+            Collectors.toMap(StoredLoad::loadId, load -> load, (first, _) -> first, HashMap::new));
   }
 
   /** Returns the committed loads of a label and a table that {@code loadHistory} still has. */
@@ -174,6 +204,16 @@ public record CatalogState(
                     && load.state() == LoadRecord.State.COMMITTED
                     && label.equals(load.label()))
         .toList();
+  }
+
+  /** Returns the table, also if it is dropped and not yet released. */
+  public Optional<Table> findRetainedTable(long tableId) {
+    return findRelation(tableId)
+        .map(Table.class::cast)
+        .or(
+            () ->
+                Optional.ofNullable(retention.getHistory(tableId).dropped())
+                    .map(TableHistory.DroppedTable::table));
   }
 
   public ReplicaMap getReplicaMap(StoredLoad load) {
@@ -214,7 +254,8 @@ public record CatalogState(
         null,
         lacksSingleRecord,
         removals,
-        disksByNode);
+        disksByNode,
+        retention);
   }
 
   /** Returns a transaction's view of its uncommitted {@code changes}. */
@@ -222,9 +263,14 @@ public record CatalogState(
     return applyEntry(CatalogHistory.NO_ID, changes);
   }
 
-  /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
+  /** Applies an entry without a clock reading. */
   public CatalogState applyEntry(long idOffset, List<? extends Change> changes) {
-    CatalogEditor editor = new CatalogEditor(this, idOffset);
+    return applyEntry(idOffset, RetentionEditor.NO_TIME, changes);
+  }
+
+  /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
+  public CatalogState applyEntry(long idOffset, long clockMicros, List<? extends Change> changes) {
+    CatalogEditor editor = new CatalogEditor(this, idOffset, clockMicros);
     changes.forEach(editor::applyChange);
     return editor.buildState();
   }

@@ -63,6 +63,12 @@ public sealed interface Change {
 
   record DropTable(long tableId, boolean cascade) implements Change {}
 
+  /** Restores a dropped table. {@code ownerId} applies if its owner was dropped too. */
+  record UndropTable(long tableId, long schemaId, long ownerId) implements Change {}
+
+  /** Gives up the times before {@code untilMicros}, and later ones of some tables. */
+  record ReleaseHistory(long untilMicros, Map<Long, Long> untilMicrosByTable) implements Change {}
+
   record TruncateTable(long tableId) implements Change {}
 
   record CreateView(View view, boolean replace) implements Change {}

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 final class ColumnEdits {
   private ColumnEdits() {}
 
-  static Table addColumn(Table table, ColumnLayout column) {
+  static Table addColumn(Table table, ColumnLayout column, RetentionEditor retention) {
     requireUnusedName(table, column.name());
     if (column.notNull() && !table.loads().isEmpty()) {
       throw new TrivetException(
@@ -28,11 +28,11 @@ final class ColumnEdits {
     List<Integer> oldIndexes = listIndexes(table);
     columns.add(column);
     oldIndexes.add(StoredColumns.ABSENT);
-    return selectColumns(table, table.layout().withColumns(columns), oldIndexes);
+    return selectColumns(table, table.layout().withColumns(columns), oldIndexes, retention);
   }
 
   /** Without a key column the rows stay in their buckets, which is a random distribution. */
-  static Table dropColumn(Table table, int columnIndex) {
+  static Table dropColumn(Table table, int columnIndex, RetentionEditor retention) {
     TableLayout layout = table.layout();
     List<ColumnLayout> columns = new ArrayList<>(layout.columns());
     List<Integer> oldIndexes = listIndexes(table);
@@ -49,7 +49,8 @@ final class ColumnEdits {
             oldIndexes.contains(layout.sortIndex())
                 ? oldIndexes.indexOf(layout.sortIndex())
                 : TableLayout.UNSORTED),
-        oldIndexes);
+        oldIndexes,
+        retention);
   }
 
   static Table renameColumn(Table table, int columnIndex, String newName) {
@@ -66,7 +67,9 @@ final class ColumnEdits {
                 .withComment(newName, properties.columnComments().get(column.name())));
   }
 
-  private static Table selectColumns(Table table, TableLayout layout, List<Integer> oldIndexes) {
+  private static Table selectColumns(
+      Table table, TableLayout layout, List<Integer> oldIndexes, RetentionEditor retention) {
+    retention.editHistory(table).selectColumns(layout, oldIndexes);
     return table
         .withDefinition(table.name(), layout)
         .withLoads(

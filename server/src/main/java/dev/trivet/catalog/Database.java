@@ -3,17 +3,22 @@ package dev.trivet.catalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The cluster's only database. */
+/** The cluster's only database. {@code settings} has each changed {@link SystemSetting}. */
 public record Database(
     long id,
     String name,
     ObjectProperties properties,
     List<Schema> schemas,
-    List<DefaultAcl> defaultAcls)
+    List<DefaultAcl> defaultAcls,
+    Map<String, Long> settings)
     implements CatalogObject {
   public static final String NAME = "trivet";
 
@@ -31,7 +36,12 @@ public record Database(
                   ObjectProperties.createPublic(
                       ObjectKind.SCHEMA, Privilege.USAGE, Privilege.CREATE),
                   null)),
-          List.of());
+          List.of(),
+          Map.of());
+
+  public Database {
+    settings = Map.copyOf(Objects.requireNonNullElse(settings, Map.of()));
+  }
 
   public static void checkName(String name) {
     if (!name.equals(NAME)) {
@@ -48,7 +58,7 @@ public record Database(
 
   @Override
   public Database withProperties(ObjectProperties newProperties) {
-    return new Database(id, name, newProperties, schemas, defaultAcls);
+    return new Database(id, name, newProperties, schemas, defaultAcls, settings);
   }
 
   public Optional<Schema> findSchema(String schemaName) {
@@ -105,7 +115,7 @@ public record Database(
     if (!acl.hasSameGrants(scope.createInitialAcl())) {
       entries.add(new DefaultAcl(scope, acl));
     }
-    return new Database(id, name, properties, schemas, List.copyOf(entries));
+    return new Database(id, name, properties, schemas, List.copyOf(entries), settings);
   }
 
   Database addSchema(Schema added) {
@@ -114,7 +124,8 @@ public record Database(
         name,
         properties,
         Stream.concat(schemas.stream(), Stream.of(added)).toList(),
-        defaultAcls);
+        defaultAcls,
+        settings);
   }
 
   Database removeSchema(long schemaId) {
@@ -123,7 +134,8 @@ public record Database(
         name,
         properties,
         schemas.stream().filter(schema -> schema.id() != schemaId).toList(),
-        defaultAcls.stream().filter(entry -> entry.scope().schemaId() != schemaId).toList());
+        defaultAcls.stream().filter(entry -> entry.scope().schemaId() != schemaId).toList(),
+        settings);
   }
 
   Database replaceSchema(Schema changed) {
@@ -132,6 +144,13 @@ public record Database(
         name,
         properties,
         schemas.stream().map(schema -> schema.id() == changed.id() ? changed : schema).toList(),
-        defaultAcls);
+        defaultAcls,
+        settings);
+  }
+
+  Database withSetting(String settingName, @Nullable Long value) {
+    Map<String, Long> changed = new HashMap<>(settings);
+    changed.compute(settingName, (_, _) -> value);
+    return new Database(id, name, properties, schemas, defaultAcls, changed);
   }
 }

@@ -8,7 +8,6 @@ import dev.trivet.storage.table.StoredLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The changes of a table's stored loads, for {@link CatalogEditor}. */
@@ -45,13 +44,10 @@ final class LoadEdits {
             Stream.concat(table.deletionLoads().stream(), Stream.of(delete.load())).toList());
   }
 
-  static Table moveReplicas(Table table, Change.MoveReplicas move) {
-    UnaryOperator<StoredLoad> mover =
-        load ->
-            load.loadId() == move.loadId() && load.replicaMapId() == move.oldMapId()
-                ? load.withReplicaMapId(move.replicas().id())
-                : load;
-    return table.mapStoredLoads(mover);
+  static StoredLoad moveReplicas(StoredLoad load, Change.MoveReplicas move) {
+    return load.loadId() == move.loadId() && load.replicaMapId() == move.oldMapId()
+        ? load.withReplicaMapId(move.replicas().id())
+        : load;
   }
 
   /**

@@ -24,6 +24,9 @@ public sealed interface ObjectEdit {
   /** Drops those of the schemas that exist, with their relations. */
   record DropTemporarySchemas(List<Long> schemaIds) implements ObjectEdit {}
 
+  /** Changes a {@link SystemSetting}. A null {@code value} stands for its default. */
+  record SetSystemSetting(String name, @Nullable Long value) implements ObjectEdit {}
+
   record SetOwner(long objectId, long ownerId) implements ObjectEdit {}
 
   /** See {@link ObjectProperties#withComment}. */

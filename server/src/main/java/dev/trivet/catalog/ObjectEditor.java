@@ -63,6 +63,8 @@ final class ObjectEditor implements CatalogObjects {
           dropSchema(new Precondition.SameSchema(name, schemaId).getSchema(database));
       case ObjectEdit.DropTemporarySchemas drop ->
           drop.schemaIds().forEach(this::dropTemporarySchema);
+      case ObjectEdit.SetSystemSetting set ->
+          database = database.withSetting(set.name(), set.value());
       case ObjectEdit.SetOwner(long objectId, long ownerId) ->
           editProperties(getObject(objectId), old -> old.withOwner(getRole(ownerId).id()));
       case ObjectEdit.SetComment set ->
@@ -97,10 +99,30 @@ final class ObjectEditor implements CatalogObjects {
     }
   }
 
-  void createTable(Change.CreateTable create) {
-    addRelation(
+  Table createTable(Change.CreateTable create) {
+    Table table =
         Table.createEmpty(create.tableId(), create.name(), create.layout())
-            .withProperties(create.properties()));
+            .withProperties(create.properties());
+    addRelation(table);
+    return table;
+  }
+
+  /** Omits the grants of the roles that were dropped since {@code table} was. */
+  void restoreTable(Table table, Change.UndropTable undrop) {
+    long ownerId = findRole(table.getOwnerId()).map(User::id).orElse(undrop.ownerId());
+    ObjectProperties properties =
+        table.properties().withSchema(undrop.schemaId()).withOwner(ownerId);
+    if (properties.acl() != null) {
+      List<Acl.Grant> grants =
+          properties.acl().grants().stream()
+              .filter(
+                  grant ->
+                      grant.granteeId() == ObjectIds.PUBLIC_ROLE
+                          || findRole(grant.granteeId()).isPresent())
+              .toList();
+      properties = properties.withAcl(new Acl(grants).removeAbandonedGrants(ownerId));
+    }
+    addRelation(table.withProperties(properties));
   }
 
   /** A replaced view keeps its properties, which another transaction may have changed. */

@@ -2,8 +2,9 @@ package dev.trivet.catalog;
 
 import dev.trivet.storage.table.StoredLoad;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,7 +12,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The open snapshots of one coordinator, whose files must not be deleted. Thread-safe. */
+/**
+ * The open snapshots of one coordinator, whose files must not be deleted. A lease covers no
+ * retained load, so that a statement never prevents the release that it needs. Thread-safe.
+ */
 public final class SnapshotLeases {
   /** A load as a snapshot reads it: from the workers of one replica map. */
   public record LeasedLoad(long loadId, long replicaMapId) {}
@@ -57,15 +61,15 @@ public final class SnapshotLeases {
     }
   }
 
-  /** Returns the states of the open snapshots, one for each version. */
+  /** Returns the distinct states of the open snapshots. */
   public Collection<CatalogState> listOpenStates() {
-    Map<Long, CatalogState> states = new HashMap<>();
+    Set<CatalogState> states = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Lease lease : leases.values()) {
       if (lease.state != null) {
-        states.put(lease.state.version(), lease.state);
+        states.add(lease.state);
       }
     }
-    return states.values();
+    return states;
   }
 
   /** Describes the snapshots that may predate the committed {@code version}. */
@@ -77,7 +81,7 @@ public final class SnapshotLeases {
       if (lease.state == null) {
         oldestUnlistedVersion = Math.min(oldestUnlistedVersion, lease.minimumVersion);
       } else if (lease.state.version() < version) {
-        for (StoredLoad load : lease.state.getStoredLoads().values()) {
+        for (StoredLoad load : lease.state.getLiveLoads().values()) {
           loads.add(new LeasedLoad(load.loadId(), load.replicaMapId()));
         }
       }

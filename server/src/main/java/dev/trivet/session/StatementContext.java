@@ -3,12 +3,14 @@ package dev.trivet.session;
 import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.SystemSetting;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.PastTables;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.PgCatalog;
@@ -19,6 +21,7 @@ import dev.trivet.session.monitoring.SystemTables;
 import dev.trivet.session.setting.SettingAssignments;
 import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.session.setting.SettingValues;
+import dev.trivet.session.setting.SystemSettingValues;
 import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
@@ -42,6 +45,7 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   private final Parameters parameters;
   private final SettingAssignments assignments = new SettingAssignments();
   private final MemoryReservation workingMemory;
+  private final PastTables pastTables;
   private @Nullable CatalogSnapshot snapshot;
   private @Nullable AccessControl access;
   private boolean hasUnversionedRead;
@@ -53,11 +57,16 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     this(
         session,
         parameters,
-        session.memory().reserveBytes(0, "binding views, arrays and system tables"));
+        session.memory().reserveBytes(0, "binding views, arrays and system tables"),
+        session.getServices().transactions().createPastTables());
   }
 
   private StatementContext(
-      SessionState session, Parameters parameters, MemoryReservation workingMemory) {
+      SessionState session,
+      Parameters parameters,
+      MemoryReservation workingMemory,
+      PastTables pastTables) {
+    this.pastTables = pastTables;
     this.workingMemory = workingMemory;
     this.session = session;
     this.parameters = parameters;
@@ -88,6 +97,16 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return snapshot;
   }
 
+  @Override
+  public Table openPastTable(Table table, long micros) {
+    return pastTables.openTable(table, micros);
+  }
+
+  /** Returns {@link #getSnapshot} with the past tables that the statement's queries scan. */
+  public CatalogSnapshot getQuerySnapshot() {
+    return pastTables.extendSnapshot(getSnapshot());
+  }
+
   /** Has the statement take a new snapshot, unless the transaction has only one. */
   public void renewSnapshot() {
     close();
@@ -111,7 +130,7 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   }
 
   private StatementContext copyContext(CatalogState state, AccessControl newAccess) {
-    StatementContext copy = new StatementContext(session, parameters, workingMemory);
+    StatementContext copy = new StatementContext(session, parameters, workingMemory, pastTables);
     copy.snapshot = new CatalogSnapshot(state, () -> {});
     copy.access = newAccess;
     return copy;
@@ -228,7 +247,14 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   @Override
   public Optional<String> findSetting(String name) {
     markUnversionedRead();
-    return SettingDefinitions.findSetting(name).map(session.settings()::getValue);
+    return SettingDefinitions.findSetting(name)
+        .map(session.settings()::getValue)
+        .or(
+            () ->
+                SystemSetting.findSetting(name)
+                    .map(
+                        setting ->
+                            SystemSettingValues.formatValue(setting, getSnapshot().getState())));
   }
 
   @Override
@@ -323,6 +349,7 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   @Override
   public void close() {
     workingMemory.close();
+    pastTables.close();
     if (snapshot != null) {
       snapshot.close();
     }

@@ -43,7 +43,8 @@ class EarlierReleaseLabelTest {
             null,
             false,
             RemovalState.NONE,
-            Map.of());
+            Map.of(),
+            Retention.NONE);
 
     assertThatThrownBy(() -> new Precondition.LabelOfTable("daily", 2, "items").checkState(state))
         .hasFieldOrPropertyWithValue("sqlState", SqlState.DUPLICATE_OBJECT)

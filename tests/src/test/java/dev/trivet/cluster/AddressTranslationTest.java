@@ -278,9 +278,9 @@ class AddressTranslationTest {
 
   /** Inserts rows with id 0 until compaction has replaced every current load. */
   private void mergeLoads() throws SQLException {
-    Set<Long> loadIds = getState().getStoredLoads().keySet();
+    Set<Long> loadIds = getState().getLiveLoads().keySet();
     long rowCount = Long.parseLong(other.selectRows("SELECT count(*) FROM t").getFirst());
-    while (!Collections.disjoint(loadIds, getState().getStoredLoads().keySet())) {
+    while (!Collections.disjoint(loadIds, getState().getLiveLoads().keySet())) {
       // The new loads must outweigh the largest one, or the merge waits for the quiet period.
       other.execute(
           "INSERT INTO t (id) SELECT 0 FROM generate_series(0, %d)".formatted(rowCount / 2));

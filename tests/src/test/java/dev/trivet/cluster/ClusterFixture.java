@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.SystemSetting;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -66,6 +68,16 @@ abstract class ClusterFixture {
   void startCluster(InProcessOptions options) {
     cluster =
         InProcessCluster.start(directory, options.withTiming(InProcessOptions.QUICK_FAILURES));
+    disableRetention();
+  }
+
+  /** Retention would hide the deletion of files, and the leases that must delay it. */
+  void disableRetention() {
+    ObjectEdit edit = new ObjectEdit.SetSystemSetting(SystemSetting.RETENTION.getName(), 0L);
+    try (Transaction transaction = beginTransaction(cluster.waitForLeader())) {
+      transaction.getObjectChanges().editObjects(List.of(edit));
+      transaction.commit();
+    }
   }
 
   Transaction beginTransaction(String coordinatorId) {

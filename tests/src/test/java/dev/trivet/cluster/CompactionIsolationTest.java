@@ -132,7 +132,7 @@ class CompactionIsolationTest extends LoadFixture {
       updateEnd.complete(null);
       InProcessCluster.waitUntil(
           "the merge has ended", () -> !getState().runningLoads().containsKey(mergedLoadId));
-      assertThat(getState().getStoredLoads().containsKey(mergedLoadId)).isEqualTo(expectsCommit);
+      assertThat(getState().getLiveLoads().containsKey(mergedLoadId)).isEqualTo(expectsCommit);
     } finally {
       updateEnd.complete(null);
     }
@@ -182,7 +182,7 @@ class CompactionIsolationTest extends LoadFixture {
   private void waitForLoadCount(int loadCount) {
     InProcessCluster.waitUntil(
         "the table has " + loadCount + " loads",
-        () -> getState().getStoredLoads().size() == loadCount);
+        () -> getState().getLiveLoads().size() == loadCount);
   }
 
   private CatalogState getState() {

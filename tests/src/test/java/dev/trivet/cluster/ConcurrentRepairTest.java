@@ -23,6 +23,7 @@ class ConcurrentRepairTest extends LoadFixture {
   @Test
   void longCopyDelaysNoOtherRepair() throws SQLException {
     cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(6));
+    disableRetention();
     try (Connection connection = cluster.connect();
         Statement statement = connection.createStatement()) {
       List<String> largeIds = createOneBucketTable(statement, 0, LARGE_ROW_COUNT);

@@ -44,7 +44,7 @@ class LateMountTest extends MountFixture {
             .getCoordinator(COORDINATOR)
             .getCatalog()
             .getLocalState()
-            .getStoredLoads()
+            .getLiveLoads()
             .keySet()
             .iterator()
             .next();

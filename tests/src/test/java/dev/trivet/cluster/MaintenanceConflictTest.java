@@ -17,7 +17,7 @@ class MaintenanceConflictTest extends LoadFixture {
       commitLoad(7);
       current.truncateTable(tableId);
       InProcessCluster.waitUntil(
-          "the loads are merged", () -> getLocalState().getStoredLoads().size() == 1);
+          "the loads are merged", () -> getLocalState().getLiveLoads().size() == 1);
       cluster.killNode("worker-2");
       waitForExactlyTwoCopies();
 

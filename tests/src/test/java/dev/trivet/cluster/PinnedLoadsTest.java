@@ -200,7 +200,7 @@ class PinnedLoadsTest extends LoadFixture {
   }
 
   private StoredLoad getOnlyLoad() {
-    return getState().getStoredLoads().values().iterator().next();
+    return getState().getLiveLoads().values().iterator().next();
   }
 
   private CatalogState getState() {

@@ -94,7 +94,7 @@ class RackTest extends LoadFixture {
       sealed.commit();
       IntStream.range(3, 20).forEach(this::commitLoad);
       waitUntil("the rack has substitutes", () -> getPlacement().replacedNodeIds().size() == 2);
-      waitUntil("loads are merged", () -> getState().getStoredLoads().size() < 20);
+      waitUntil("loads are merged", () -> getState().getLiveLoads().size() < 20);
       isDone.set(true);
       queries.join();
     }
@@ -192,7 +192,7 @@ class RackTest extends LoadFixture {
     waitForExactlyTwoCopies();
     CatalogState state = getState();
     assertThat(
-            state.getStoredLoads().values().stream()
+            state.getLiveLoads().values().stream()
                 .flatMap(
                     load ->
                         load.buckets().stream().mapToObj(state.getReplicaMap(load)::getReplicas)))

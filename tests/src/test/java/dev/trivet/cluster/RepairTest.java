@@ -115,7 +115,7 @@ class RepairTest extends LoadFixture {
     try (CatalogSnapshot early = openSnapshot(getFollowerIds().getFirst())) {
       commitLoad(7);
       InProcessCluster.waitUntil(
-          "the loads are merged", () -> getState().getStoredLoads().size() == 1);
+          "the loads are merged", () -> getState().getLiveLoads().size() == 1);
       assertLoads(0, 1, 2, 3, 4, 5, 6, 7);
       try (Transaction transaction = beginTransaction(COORDINATOR)) {
         transaction.dropTable(tableId, false);
@@ -163,7 +163,7 @@ class RepairTest extends LoadFixture {
 
   private boolean areLoadsOnHomes() {
     CatalogState state = getState();
-    return state.getStoredLoads().values().stream()
+    return state.getLiveLoads().values().stream()
         .allMatch(
             load ->
                 ReplicaMaps.listReplicas(state.getReplicaMap(load))

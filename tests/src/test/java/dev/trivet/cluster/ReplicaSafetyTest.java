@@ -66,7 +66,7 @@ class ReplicaSafetyTest extends LoadFixture {
   void repairCombinesTwoSuspectReplicas() throws IOException {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     commitLoad(0);
-    long loadId = getState().getStoredLoads().keySet().iterator().next();
+    long loadId = getState().getLiveLoads().keySet().iterator().next();
     cluster.killNode(COORDINATOR);
     for (String nodeId : cluster.getWorkerIds()) {
       Path file = listDataFiles(nodeId).getFirst();

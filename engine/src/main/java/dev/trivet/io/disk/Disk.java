@@ -31,6 +31,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -74,6 +75,8 @@ public final class Disk {
   private volatile Runnable rootCheck = () -> {};
   private volatile DiskFault fault = DiskFault.NONE;
   private volatile long maxFreeBytes = Long.MAX_VALUE;
+  private volatile long capacityBytes = Long.MAX_VALUE;
+  private volatile LongConsumer spaceGuard = _ -> {};
 
   /** Opens or creates an unthrottled disk. */
   public Disk(Path root) {
@@ -161,7 +164,18 @@ public final class Disk {
 
   /** Returns the space that new files can use, or 0 if the disk cannot tell. */
   public long getFreeBytes() {
-    return Math.min(maxFreeBytes, trackOperation(0, root.toFile()::getUsableSpace));
+    long limitBytes = Math.min(maxFreeBytes, getRemainingCapacity());
+    return Math.min(limitBytes, trackOperation(0, root.toFile()::getUsableSpace));
+  }
+
+  /** Injects a small device: a write that takes the files' total beyond this fails. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Sets a call that may delay each append in a subdirectory, and gets its byte count. */
+  public void setSpaceGuard(LongConsumer guard) {
+    spaceGuard = guard;
   }
 
   /** Injects a shortage of space: limits the result of {@link #getFreeBytes}, but not writes. */
@@ -354,10 +368,30 @@ public final class Disk {
     return unsyncedWrites;
   }
 
+  /** The small files in the root never wait, because the deletion of data files needs them. */
+  void awaitSpace(String name, int length) {
+    if (name.contains("/")) {
+      spaceGuard.accept(length);
+    }
+    if (length > getRemainingCapacity()) {
+      throw createInjectedSpaceError(name);
+    }
+  }
+
+  private long getRemainingCapacity() {
+    return capacityBytes == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : Math.max(0, capacityBytes - listFileSizes().sum());
+  }
+
   private void checkSpace(String name) {
     if (fault == DiskFault.FULL) {
-      throw translateError("write", name, new IOException(NO_SPACE_MESSAGE + " (injected)"));
+      throw createInjectedSpaceError(name);
     }
+  }
+
+  private TrivetException createInjectedSpaceError(String name) {
+    return translateError("write", name, new IOException(NO_SPACE_MESSAGE + " (injected)"));
   }
 
   public Clock getClock() {

@@ -99,6 +99,7 @@ public final class DiskFile implements AutoCloseable {
   private synchronized CompletableFuture<Void> submitAppend(
       byte[] data, int offset, int length, IoAccount account) {
     disk.checkWritable(name);
+    disk.awaitSpace(name, length);
     DiskRequest request =
         createRequest(true, List.of(new FileSpan(size, offset, length)), data, account);
     appends = CompletableFuture.allOf(appends, request.completion);

@@ -6,6 +6,7 @@ import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.io.Futures;
 import dev.trivet.storage.table.Deletions;
 import dev.trivet.storage.table.TableVersion;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -60,7 +61,7 @@ final class DeletionBitmap {
       int endWord) {
     long loadId = section.load().loadId();
     long key = section.getSectionKey(scan.table());
-    TableVersion table = scan.table().selectDeletionLoads(section.load().deletions().loadIds());
+    TableVersion table = scan.table().selectDeletions(section.load().deletions());
     TableVersion smallLoads =
         table.withLoads(table.loads().stream().filter(SharedDeletions::isSmall).toList());
     ScanRequest request =
@@ -88,6 +89,9 @@ final class DeletionBitmap {
             }
             var target = new SharedDeletions.Target(loadId, key);
             resources.deletions().readWords(scan, resources, smallLoads, target, bitmap::addWords);
+            if (section.load().deletions().isInverted()) {
+              Arrays.setAll(bitmap.words, index -> ~bitmap.words[index]);
+            }
             return bitmap;
           }
         });
@@ -98,10 +102,12 @@ final class DeletionBitmap {
   }
 
   /** Returns the deleted rows of the page that starts at {@code pageWord}. */
-  int countDeletedRows(int pageWord) {
+  int countDeletedRows(int pageWord, int rowCount) {
     int count = 0;
-    for (int word = 0; word < WORDS_PER_PAGE; word++) {
-      count += Long.bitCount(words[pageWord - startWord + word]);
+    for (int row = 0; row < rowCount; row += Long.SIZE) {
+      // An inverted bitmap has bits beyond the last row.
+      int excessBits = Math.max(0, row + Long.SIZE - rowCount);
+      count += Long.bitCount(words[pageWord - startWord + row / Long.SIZE] << excessBits);
     }
     return count;
   }

@@ -2,9 +2,11 @@ package dev.trivet.storage.scan;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.columnar.encoding.PageRuns;
 import dev.trivet.storage.format.PageBounds;
+import dev.trivet.storage.table.OriginFilter;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -81,7 +83,10 @@ final class FilterChain {
       areAllPure &= filter.isPure();
     }
     isPure = areAllPure;
-    boolean passesAllRows = stages.length == 0 && request.table().deletionLoads().isEmpty();
+    boolean passesAllRows =
+        stages.length == 0
+            && request.table().deletionLoads().isEmpty()
+            && request.table().loads().stream().allMatch(load -> load.originFilter() == null);
     survivors = new int[passesAllRows ? 0 : ChunkEncoder.PAGE_ROW_COUNT];
     passed = new int[survivors.length];
     runStarts = new int[survivors.length / MIN_ROWS_PER_TESTED_RUN];
@@ -114,18 +119,41 @@ final class FilterChain {
       Arrays.sort(stages, Comparator.comparingDouble(stage -> -stage.getDropRatioPerCost()));
     }
     selection = ALL_ROWS;
-    int count = cursor.getRowCount();
+    int count = selectOrigins(cursor);
     int deletedCount = cursor.countDeletedRows();
     if (deletedCount == 0) {
       return applyStages(cursor, count);
     }
-    if (deletedCount == count) {
+    if (deletedCount == cursor.getRowCount()) {
       return 0;
     }
     // Whole pages filter fastest, but a deleted row must not raise an error.
     return isPure
         ? dropDeletedRows(cursor, applyStages(cursor, count))
         : applyStages(cursor, dropDeletedRows(cursor, count));
+  }
+
+  /** Applies the {@link OriginFilter} of the page's load, if it has one. */
+  private int selectOrigins(PageCursor cursor) {
+    int rowCount = cursor.getRowCount();
+    OriginFilter filter = cursor.getRowGroup().getSection().load().originFilter();
+    if (filter == null) {
+      return rowCount;
+    }
+    int[] columns = {cursor.getRowGroup().getOriginColumn()};
+    long[] originIds =
+        ((LongVector) cursor.readColumns(columns, ALL_ROWS, rowCount).getColumn(0)).values();
+    int count = 0;
+    boolean isAccepted = false;
+    for (int row = 0; row < rowCount; row++) {
+      if (row == 0 || originIds[row] != originIds[row - 1]) {
+        isAccepted = filter.acceptsOrigin(originIds[row]);
+      }
+      survivors[count] = row;
+      count += isAccepted ? 1 : 0;
+    }
+    selection = survivors;
+    return count;
   }
 
   private int dropDeletedRows(PageCursor cursor, int count) {

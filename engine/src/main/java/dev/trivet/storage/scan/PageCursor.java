@@ -75,7 +75,9 @@ final class PageCursor {
   }
 
   int countDeletedRows() {
-    return deletions == null ? 0 : deletions.countDeletedRows(getRowGroup().getPageWord(page));
+    return deletions == null
+        ? 0
+        : deletions.countDeletedRows(getRowGroup().getPageWord(page), getRowCount());
   }
 
   /** As {@link DeletionBitmap#selectLiveRows}, for a current page that has deleted rows. */

@@ -113,7 +113,7 @@ final class RowGroupPlanner {
 
   /** Reads a section's bitmap once, from its {@code first} to its last row group that may match. */
   private @Nullable CompletableFuture<DeletionBitmap> readDeletions(RowGroupView first) {
-    if (sectionDeletions == null && first.getSection().load().deletions().rowCount() > 0) {
+    if (sectionDeletions == null && !first.getSection().load().deletions().loadIds().isEmpty()) {
       while (!rowGroups.isEmpty() && !mayMatch(rowGroups.getLast())) {
         countRows(rowGroups.removeLast().index.getRowCount(), 0);
       }
@@ -164,16 +164,22 @@ final class RowGroupPlanner {
     for (int column = usedColumns.nextSetBit(0);
         column >= 0;
         column = usedColumns.nextSetBit(column + 1)) {
-      int storedIndex = rowGroup.findStoredIndex(column);
-      if (storedIndex == StoredColumns.ABSENT) {
-        continue;
-      }
+      addStoredColumns(rowGroup, column, columns);
+    }
+    if (rowGroup.getSection().load().originFilter() != null) {
+      addStoredColumns(rowGroup, rowGroup.getOriginColumn(), columns);
+    }
+    return columns;
+  }
+
+  private static void addStoredColumns(RowGroupView rowGroup, int column, BitSet columns) {
+    int storedIndex = rowGroup.findStoredIndex(column);
+    if (storedIndex != StoredColumns.ABSENT) {
       columns.set(storedIndex);
       ColumnReference reference = rowGroup.index.getChunk(storedIndex).reference();
       if (reference.isPresent()) {
         columns.set(reference.column());
       }
     }
-    return columns;
   }
 }

@@ -31,7 +31,7 @@ final class RowGroupRead {
 
   /** Returns the memory of the metadata, the cached blocks and the bitmap of deleted rows. */
   long getRetainedBytes() {
-    boolean hasDeletions = view.getSection().load().deletions().rowCount() > 0;
+    boolean hasDeletions = !view.getSection().load().deletions().loadIds().isEmpty();
     long bytes = getMetadataBytes() + (hasDeletions ? index.getRowCount() / Byte.SIZE : 0);
     for (SliceRead slice : slices) {
       bytes += slice.isPending || slice.getSource() != null ? 0 : slice.length;

@@ -53,6 +53,10 @@ public final class RowGroupView {
     return columns.findIndex(column, tableColumnCount);
   }
 
+  int getOriginColumn() {
+    return tableColumnCount + HiddenColumn.STORED_COUNT - 1;
+  }
+
   PageBounds getBounds(int column) {
     int storedIndex = findStoredIndex(column);
     if (storedIndex != StoredColumns.ABSENT) {

@@ -8,6 +8,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.Sizing;
 import dev.trivet.storage.table.Deletions;
 import dev.trivet.storage.table.Groups;
+import dev.trivet.storage.table.OriginFilter;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
 import java.util.HashMap;
@@ -42,7 +43,7 @@ public final class SharedDeletions {
   /** The section whose rows some words mark. */
   public record Target(long loadId, long sectionKey) {}
 
-  private record Source(long scanId, long loadId, int bucket) {}
+  private record Source(long scanId, long loadId, int bucket, @Nullable OriginFilter filter) {}
 
   private record Read(CompletableFuture<Map<Target, Batch>> words, long bytes) {}
 
@@ -98,7 +99,8 @@ public final class SharedDeletions {
   private synchronized CompletableFuture<Map<Target, Batch>> startRead(
       ScanRequest scan, ScanResources resources, TableVersion table, Target target) {
     int bucket = Deletions.findBucket(target.sectionKey, table.bucketCount());
-    Source source = new Source(resources.scanId(), table.loads().getFirst().loadId(), bucket);
+    StoredLoad load = table.loads().getFirst();
+    Source source = new Source(resources.scanId(), load.loadId(), bucket, load.originFilter());
     Read existing = reads.get(source);
     if (existing != null) {
       reads.putLast(source, existing);

@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  * rows of {@link #LAYOUT}, so it is replicated, verified, repaired and split like any other load.
  *
  * @param loadIds the deletion loads that have words of this load; no two of them mark the same row
+ * @param isInverted whether a scan reads only the marked rows; never in the catalog
  */
-public record Deletions(long rowCount, List<Long> loadIds) {
+public record Deletions(long rowCount, List<Long> loadIds, boolean isInverted) {
   public static final Deletions NONE = new Deletions(0, List.of());
 
   public static final int SECTION_KEY_COLUMN = 0;
@@ -38,6 +39,10 @@ public record Deletions(long rowCount, List<Long> loadIds) {
           WORD_INDEX_COLUMN);
 
   private static final Map<Integer, long[]> SECTION_KEYS = new ConcurrentHashMap<>();
+
+  public Deletions(long rowCount, List<Long> loadIds) {
+    this(rowCount, loadIds, false);
+  }
 
   /** Returns these deletions and {@code addedRowCount} others, which are in {@code loadId}. */
   public Deletions addRows(long addedRowCount, long loadId) {

@@ -184,6 +184,11 @@ public final class StorageMessages {
         long freeBytes) {
       this(loads, stagedLoadIds, history, freeBytes, 0, Set.of());
     }
+
+    /** Returns the space that is free or holds table data. */
+    public long getCapacityBytes() {
+      return freeBytes + loads.stream().mapToLong(LoadInventory::storedBytes).sum();
+    }
   }
 
   /**

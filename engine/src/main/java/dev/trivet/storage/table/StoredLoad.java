@@ -1,6 +1,7 @@
 package dev.trivet.storage.table;
 
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sealed load of one table.
@@ -9,6 +10,7 @@ import java.util.Objects;
  * @param rowCount the stored rows, including deleted ones
  * @param buckets the buckets that have rows; each has one section on each of its replicas
  * @param storedBytes the size of one replica of all sections
+ * @param originFilter the rows that a scan reads; null for all, as always in the catalog
  */
 public record StoredLoad(
     long loadId,
@@ -17,7 +19,8 @@ public record StoredLoad(
     long replicaMapId,
     long storedBytes,
     StoredColumns columns,
-    Deletions deletions) {
+    Deletions deletions,
+    @Nullable OriginFilter originFilter) {
   /** Sections up to this size cost a scan more in seeks than in bytes. */
   private static final long MAX_TINY_SECTION_BYTES = 64 << 10;
 
@@ -36,7 +39,8 @@ public record StoredLoad(
         replicaMapId,
         storedBytes,
         StoredColumns.IDENTITY,
-        Deletions.NONE);
+        Deletions.NONE,
+        null);
   }
 
   public long getLiveRowCount() {
@@ -54,16 +58,21 @@ public record StoredLoad(
 
   public StoredLoad withReplicaMapId(long newReplicaMapId) {
     return new StoredLoad(
-        loadId, rowCount, buckets, newReplicaMapId, storedBytes, columns, deletions);
+        loadId, rowCount, buckets, newReplicaMapId, storedBytes, columns, deletions, originFilter);
   }
 
   public StoredLoad withColumns(StoredColumns newColumns) {
     return new StoredLoad(
-        loadId, rowCount, buckets, replicaMapId, storedBytes, newColumns, deletions);
+        loadId, rowCount, buckets, replicaMapId, storedBytes, newColumns, deletions, originFilter);
   }
 
   public StoredLoad withDeletions(Deletions newDeletions) {
     return new StoredLoad(
-        loadId, rowCount, buckets, replicaMapId, storedBytes, columns, newDeletions);
+        loadId, rowCount, buckets, replicaMapId, storedBytes, columns, newDeletions, originFilter);
+  }
+
+  public StoredLoad withOriginFilter(OriginFilter newFilter) {
+    return new StoredLoad(
+        loadId, rowCount, buckets, replicaMapId, storedBytes, columns, deletions, newFilter);
   }
 }

@@ -37,6 +37,24 @@ public record TableVersion(
         tableId, tableName, types, newLoads, deletionLoads, replicaMaps, bucketCount);
   }
 
+  /**
+   * Returns the words of {@code deletions}. Inverted ones have those that the origin filters drop.
+   */
+  public TableVersion selectDeletions(Deletions deletions) {
+    TableVersion words = selectDeletionLoads(deletions.loadIds());
+    if (!deletions.isInverted()) {
+      return words;
+    }
+    return words.withLoads(
+        words.loads.stream()
+            .map(
+                load ->
+                    load.originFilter() == null
+                        ? load
+                        : load.withOriginFilter(load.originFilter().negate()))
+            .toList());
+  }
+
   /** Returns the deletion loads {@code loadIds} as a table of {@link Deletions#LAYOUT}. */
   public TableVersion selectDeletionLoads(List<Long> loadIds) {
     List<StoredLoad> selected =

@@ -36,6 +36,9 @@ statement
   | 'alter' 'view' ifExists? qualifiedName 'rename' 'to' identifier               #renameView
   | 'drop' ('materialized'? kind='view' | 'table') ifExists? qualifiedNames
     (cascade='cascade' | 'restrict')?                                             #dropRelation
+  | 'undrop' 'table' qualifiedName                                                #undropTable
+  | 'alter' 'system' ('reset' settingName
+      | 'set' settingName ('to' | '=') ('default' | optionValue))                     #alterSystem
   | 'truncate' 'table'? qualifiedNames (('restart' | 'continue') 'identity')?
     ('cascade' | 'restrict')?                                                     #truncate
   | ('analyze' | vacuum='vacuum' 'full'? 'analyze'?) optionList? 'verbose'?
@@ -243,8 +246,8 @@ joinClause
 joinType: 'inner' | ('left' | 'right' | 'full') 'outer'?;
 
 tablePrimary
-  : ( 'only'? qualifiedName
-    | lateral='lateral'? '(' query ')'
+  : ( 'only'? qualifiedName ('for' 'system_time' 'as' 'of' time=value)?
+      | lateral='lateral'? '(' query ')'
     | 'lateral'? functionCall ('with' ordinality='ordinality')?
     | '(' fromItem ')'
     ) ('as'? identifier nameList?)?
@@ -393,6 +396,7 @@ unreservedKeyword
   | 'privileges' | 'reassign' | 'revoke' | 'schemas' | 'tables'
   | 'concurrently' | 'refresh'
   | 'global' | 'preserve' | 'temp' | 'temporary'
+  | 'of' | 'system' | 'system_time' | 'undrop'
   ;
 
 // Valid as the name of a column, but not of a function or a type.

@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idOffset that of the submitting process; 0 in formats 1 and 2
  * @param baseVersion a version from before its first submission
+ * @param clockMicros the submitter's time since 1970-01-01 UTC; 0 in formats 1 to 5
  */
-record CatalogEntry(UUID requestId, long idOffset, long baseVersion, List<Change> changes) {
+record CatalogEntry(
+    UUID requestId, long idOffset, long baseVersion, List<Change> changes, long clockMicros) {
   /** What applying an entry did. {@code sqlState} is null if its changes took effect. */
   record Outcome(UUID requestId, long version, @Nullable SqlState sqlState, String message) {
     long getVersionOrThrow() {

@@ -40,13 +40,13 @@ record CatalogImage(CatalogState state, List<Outcome> outcomes) {
     long version = state.version() + 1;
     try {
       return appendOutcome(
-          state.applyEntry(entry.idOffset(), entry.changes()),
+          state.applyEntry(entry.idOffset(), entry.clockMicros(), entry.changes()),
           new Outcome(entry.requestId(), version, null, ""));
     } catch (RuntimeException e) {
       // A rejection is recorded too, or a delayed copy could succeed after the client saw it fail.
       TrivetException error = TrivetException.from(e);
       return appendOutcome(
-          state.applyEntry(entry.idOffset(), List.of()),
+          state.applyEntry(entry.idOffset(), entry.clockMicros(), List.of()),
           new Outcome(entry.requestId(), version, error.getSqlState(), error.getMessage()));
     }
   }

@@ -5,6 +5,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.SnapshotLeases;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.raft.RaftMember.ReadVersion;
 import dev.trivet.catalog.raft.RaftMember.SubmitEntry;
 import dev.trivet.columnar.SqlState;
@@ -28,6 +29,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog on one coordinator. It forwards to the leader, and retries across elections. */
@@ -84,6 +86,28 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
         () -> {
           rollbackCheck.accept(incarnations);
           leaseCheck.run();
+        });
+  }
+
+  @Override
+  public CatalogSnapshot openTableSnapshot(Function<CatalogSnapshot, Table> selectTable) {
+    return leases.openSnapshot(
+        getLocalState(),
+        () -> {
+          try (CatalogSnapshot snapshot = openSnapshot()) {
+            snapshot.checkNotBehind();
+            Stream<Table> emptyTables =
+                snapshot.getTables().stream()
+                    .map(
+                        table ->
+                            Table.createEmpty(table.id(), table.name(), table.layout())
+                                .withProperties(table.properties()));
+            return snapshot
+                .getState()
+                .replaceTables(
+                    Stream.concat(emptyTables, Stream.of(selectTable.apply(snapshot))).toList(),
+                    List.of());
+          }
         });
   }
 
@@ -188,7 +212,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     byte[] entry =
         StoredFormat.encode(
             new CatalogEntry(
-                UUID.randomUUID(), offset, getLocalState().version(), List.copyOf(changes)));
+                UUID.randomUUID(),
+                offset,
+                getLocalState().version(),
+                List.copyOf(changes),
+                clock.getEpochMicros()));
     if (entry.length > RaftSettings.MAX_ENTRY_BYTES) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -206,7 +206,7 @@ final class Collector {
     round.callWorkers(requests);
   }
 
-  private static boolean hasEnded(CatalogState state, long loadId) {
+  static boolean hasEnded(CatalogState state, long loadId) {
     return state.history().containsEntry(loadId) && !state.runningLoads().containsKey(loadId);
   }
 

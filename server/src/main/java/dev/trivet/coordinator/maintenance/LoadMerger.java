@@ -75,13 +75,12 @@ record LoadMerger(
   /** Merges the deletion loads {@code sourceIds}, if the table still has them all. */
   void mergeDeletions(Table table, List<Long> sourceIds) {
     try (CatalogSnapshot snapshot = openTableSnapshot(table.id())) {
-      if (snapshot.getState().getStoredLoads().keySet().containsAll(sourceIds)) {
+      if (snapshot.getState().getLiveLoads().keySet().containsAll(sourceIds)) {
         TableVersion source = snapshot.getTableVersion(table.id()).selectDeletionLoads(sourceIds);
         runAsLoad(
             table,
             loadId ->
-                new Merge(snapshot, source, Deletions.LAYOUT, loadId)
-                    .commit(List.of(), StoredColumns.IDENTITY, List.of()));
+                new Merge(snapshot, source, Deletions.LAYOUT, loadId).commit(List.of(), List.of()));
       }
     }
   }
@@ -106,24 +105,7 @@ record LoadMerger(
 
   /** Its other tables are empty, so that their replaced files are deleted during a long merge. */
   private CatalogSnapshot openTableSnapshot(long tableId) {
-    return catalog
-        .getLeases()
-        .openSnapshot(
-            catalog.getLocalState(),
-            () -> {
-              try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-                snapshot.checkNotBehind();
-                List<Table> emptyTables =
-                    snapshot.getTables().stream()
-                        .filter(table -> table.id() != tableId)
-                        .map(
-                            table ->
-                                Table.createEmpty(table.id(), table.name(), table.layout())
-                                    .withProperties(table.properties()))
-                        .toList();
-                return snapshot.getState().replaceTables(emptyTables, List.of());
-              }
-            });
+    return catalog.openTableSnapshot(snapshot -> snapshot.getTable(tableId));
   }
 
   private boolean writeRows(
@@ -135,7 +117,7 @@ record LoadMerger(
     long startNanos = clock.getNanoTime();
     try (CatalogSnapshot snapshot = openTableSnapshot(tableId)) {
       Table table = snapshot.getTable(tableId);
-      Map<Long, StoredLoad> loads = snapshot.getState().getStoredLoads();
+      Map<Long, StoredLoad> loads = snapshot.getState().getLiveLoads();
       List<StoredLoad> sources =
           sourceIds.stream().map(loads::get).filter(Objects::nonNull).toList();
       if (sources.isEmpty()) {
@@ -145,7 +127,7 @@ record LoadMerger(
           new Merge(
               snapshot,
               snapshot.getTableVersion(tableId).withLoads(sources),
-              HiddenColumn.extendLayout(table.layout(), HiddenColumn.STORED_COUNT),
+              table.layout(),
               loadId);
       if (!unaffected.areAllUnaffected()
           && !barrier.awaitLongRowChanges(Duration.ofNanos(clock.getNanoTime() - startNanos))) {
@@ -156,7 +138,6 @@ record LoadMerger(
         return pauseRowChanges(table, barrier, unaffected, pauseIds)
             && merge.commit(
                 unaffected.getDeletionLoadIds(),
-                StoredColumns.ofStoredOrigins(table.layout()),
                 List.of(
                     Precondition.SameDefinition.of(table),
                     Precondition.SameDeletions.of(
@@ -197,15 +178,20 @@ record LoadMerger(
     private final Placement placement;
     private final TableVersion source;
     private final LoadReplicas replicas;
+    private final StoredColumns columns;
 
     Merge(CatalogSnapshot snapshot, TableVersion source, TableLayout layout, long loadId) {
       this.source = source;
+      columns = StoredColumns.ofStoredOrigins(layout);
       placement = snapshot.getPlacement();
       replicas =
           new LoadReplicas(
               transport,
               membership,
-              Table.createEmpty(source.tableId(), source.tableName(), layout),
+              Table.createEmpty(
+                  source.tableId(),
+                  source.tableName(),
+                  HiddenColumn.extendLayout(layout, HiddenColumn.STORED_COUNT)),
               loadId,
               LoadReplicas.chooseNodes(membership, placement, source.tableName()));
       replicas.compactRows(
@@ -219,8 +205,7 @@ record LoadMerger(
     }
 
     /** Returns true, or throws. */
-    boolean commit(
-        List<Long> unaffectedIds, StoredColumns columns, List<Precondition> preconditions) {
+    boolean commit(List<Long> unaffectedIds, List<Precondition> preconditions) {
       replicas.confirmCopies(placement);
       StoredLoad merged = replicas.getStoredLoad().withColumns(columns);
       List<Long> sourceIds = source.loads().stream().map(StoredLoad::loadId).toList();

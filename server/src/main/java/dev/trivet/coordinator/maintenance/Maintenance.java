@@ -4,6 +4,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.SystemSetting;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
@@ -20,6 +21,7 @@ import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
+import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.StorageMessages.RecordHistory;
 import dev.trivet.storage.table.StoredLoad;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +67,7 @@ public final class Maintenance implements AutoCloseable {
   private volatile Set<Long> format1LoadIds = Set.of();
   private volatile MergeSpace mergeSpace = new MergeSpace(Map.of());
 
+  private final AtomicBoolean isSpaceLow = new AtomicBoolean();
   private @Nullable Leadership leadership;
 
   /** Starts maintenance. A new catalog gets {@code workerCount} workers and the given user. */
@@ -112,6 +116,7 @@ public final class Maintenance implements AutoCloseable {
     rounds =
         new PeriodicTask(
             "maintenance", node.getConfig().timing().maintenanceInterval(), this::runRound);
+    node.getTransport().register(SpaceGuard.ReportLowSpace.class, this::requestRelease);
     compactions.forEach(PeriodicTask::start);
     rounds.start();
   }
@@ -120,6 +125,22 @@ public final class Maintenance implements AutoCloseable {
   public void close() {
     rounds.close();
     compactions.forEach(PeriodicTask::close);
+  }
+
+  /** Starts a round if the worker stores a load that has ended and is in no table. */
+  private boolean requestRelease(SpaceGuard.ReportLowSpace report) {
+    CatalogState state = catalog.getLocalState();
+    Set<Long> liveIds = state.getLiveLoads().keySet();
+    boolean canRelease =
+        catalog.isLeader()
+            && SystemSetting.RETENTION.getValue(state) > 0
+            && report.loadIds().stream()
+                .anyMatch(id -> !liveIds.contains(id) && Collector.hasEnded(state, id));
+    if (canRelease) {
+      isSpaceLow.set(true);
+      rounds.trigger();
+    }
+    return canRelease;
   }
 
   private void compactTables(Compactor compactor) {
@@ -250,7 +271,9 @@ public final class Maintenance implements AutoCloseable {
           new Inputs(
               catalog.getLocalState().version(),
               workers.stream().map(worker -> worker.incarnation() + " " + worker.state()).toList());
-      if (!inputs.equals(settledInputs) || ++skippedRoundCount >= MAX_SKIPPED_ROUNDS) {
+      if (isSpaceLow.getAndSet(false)
+          || !inputs.equals(settledInputs)
+          || ++skippedRoundCount >= MAX_SKIPPED_ROUNDS) {
         skippedRoundCount = 0;
         settledInputs = null;
         if (reconcileWorkers(workers)) {
@@ -309,6 +332,10 @@ public final class Maintenance implements AutoCloseable {
                 activity,
                 inventory.excludeSections(protectedIds),
                 repairs.loadIds());
+        if (new HistoryReleaser(catalog, node.getClock())
+            .releaseHistory(snapshot, activity.leases(), inventory, workers)) {
+          rounds.trigger();
+        }
         FileChecks.requestChecks(
             round, inventory.excludeSections(protectedIds), checked.getStoredLoads().keySet());
         // Also during repair: a merge goes straight to the homes, and replaces many small copies.

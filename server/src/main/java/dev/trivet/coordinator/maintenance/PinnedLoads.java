@@ -64,7 +64,7 @@ record PinnedLoads(
     states.addAll(transactions.listStatementStates());
     for (CatalogState state : states) {
       if (state.version() < version) {
-        for (StoredLoad load : state.getStoredLoads().values()) {
+        for (StoredLoad load : state.getLiveLoads().values()) {
           pinned.addMaps(load, state.getReplicaMap(load), lastMaps);
         }
       }

@@ -3,7 +3,6 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.ReplicaMaps;
-import dev.trivet.catalog.Table;
 import dev.trivet.coordinator.maintenance.CopyPlan.Purpose;
 import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.storage.table.ReplicaMap;
@@ -96,8 +95,7 @@ final class RepairPlan {
       MoveThrottle throttle,
       MoveSpace space) {
     Map<Long, RepairPlan> plans = new LinkedHashMap<>();
-    for (StoredLoad load :
-        snapshot.getTables().stream().flatMap(Table::streamStoredLoads).toList()) {
+    for (StoredLoad load : snapshot.getState().getTableIdsByLoad().keySet()) {
       plans.put(
           load.loadId(),
           new RepairPlan(

@@ -4,7 +4,6 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
-import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.maintenance.CopyPlan.Copy;
@@ -193,16 +192,23 @@ final class Repairer {
             !inventory.getNodeIds().contains(nodeId)
                 || plans.values().stream().noneMatch(plan -> plan.awaitsMoveTo(nodeId)));
     bypassedIds.addAll(degradedIds);
-    for (Table table : snapshot.getTables()) {
-      for (StoredLoad load : table.streamStoredLoads().toList()) {
-        RepairPlan plan = Objects.requireNonNull(plans.get(load.loadId()));
-        laggingIds.addAll(plan.getLaggingNodeIds(bypassedIds));
-        if (!plan.isEmpty()) {
-          loadIds.add(load.loadId());
-          repairs.add(new Repair(plan.getCopies(), () -> confirmMove(round, table, load, plan)));
-        }
-      }
-    }
+    Set<Long> liveIds = snapshot.getState().getLiveLoads().keySet();
+    snapshot
+        .getState()
+        .getTableIdsByLoad()
+        .forEach(
+            (load, tableId) -> {
+              RepairPlan plan = Objects.requireNonNull(plans.get(load.loadId()));
+              // Dropping a table whose rows are lost must make its workers ready.
+              if (liveIds.contains(load.loadId()) || !inventory.lacksSection(load)) {
+                laggingIds.addAll(plan.getLaggingNodeIds(bypassedIds));
+              }
+              if (!plan.isEmpty()) {
+                loadIds.add(load.loadId());
+                repairs.add(
+                    new Repair(plan.getCopies(), () -> confirmMove(round, tableId, load, plan)));
+              }
+            });
 
     for (PinnedRepairPlan plan :
         pinned.planRepairs(snapshot, inventory, unwritableSinceNanos.keySet(), space)) {
@@ -290,7 +296,7 @@ final class Repairer {
   }
 
   private static Optional<Change> confirmMove(
-      MaintenanceRound round, Table table, StoredLoad load, RepairPlan plan) {
+      MaintenanceRound round, long tableId, StoredLoad load, RepairPlan plan) {
     if (!plan.canChangeMap()) {
       return Optional.empty();
     }
@@ -299,7 +305,7 @@ final class Repairer {
     return repaired.id() == load.replicaMapId()
         ? Optional.empty()
         : Optional.of(
-            new Change.MoveReplicas(table.id(), load.loadId(), load.replicaMapId(), repaired));
+            new Change.MoveReplicas(tableId, load.loadId(), load.replicaMapId(), repaired));
   }
 
   private static void reportProgress(

@@ -337,7 +337,7 @@ final class RestoreDetector {
     if (missingLoadIds == null) {
       Set<Long> earlierIds = earlier.getStoredLoads().keySet();
       missingLoadIds =
-          state.getStoredLoads().values().stream()
+          state.getLiveLoads().values().stream()
               .filter(load -> earlierIds.contains(load.loadId()) && inventory.lacksSection(load))
               .map(StoredLoad::loadId)
               .collect(Collectors.toUnmodifiableSet());

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.transaction;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredLoad;
@@ -61,6 +62,7 @@ final class FixedSnapshots {
         };
     Map<String, Table> tables = new HashMap<>(fixed.tables());
     tables.replaceAll((_, table) -> table.mapStoredLoads(moveLoad));
+    Retention retention = fixed.retention().mapStoredLoads(moveLoad);
     return new CatalogState(
         fixed.version(),
         fixed.history(),
@@ -77,7 +79,8 @@ final class FixedSnapshots {
         null,
         fixed.lacksSingleRecord(),
         fixed.removals(),
-        fixed.disksByNode());
+        fixed.disksByNode(),
+        retention);
   }
 
   private static boolean differsOnlyByMerges(Table seen, Table current) {

@@ -39,6 +39,11 @@ public final class ObjectChanges {
     return changes;
   }
 
+  public void undropTable(Table table, long schemaId, long ownerId) {
+    transaction.requireReadRelation(schemaId, table.name());
+    transaction.stageChange(new Change.UndropTable(table.id(), schemaId, ownerId));
+  }
+
   public void createView(View view, boolean replace) {
     view.dependencyIds().forEach(this::requireRelation);
     if (replace) {

@@ -127,7 +127,7 @@ public final class RowChange {
    */
   void translateAddresses(CatalogState fixed, CatalogSnapshot latest) {
     Set<Long> replacedIds = new HashSet<>(checkedDeletions.keySet());
-    replacedIds.removeAll(latest.getState().getStoredLoads().keySet());
+    replacedIds.removeAll(latest.getState().getLiveLoads().keySet());
     if (replacedIds.isEmpty()) {
       return;
     }

@@ -200,6 +200,10 @@ public final class Transactions {
             .join();
   }
 
+  public PastTables createPastTables() {
+    return new PastTables(catalog, clock);
+  }
+
   public TemporarySchemas getTemporarySchemas() {
     return temporarySchemas;
   }

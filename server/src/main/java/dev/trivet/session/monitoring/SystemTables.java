@@ -129,6 +129,9 @@ public record SystemTables(StatementContext context) implements CatalogSource {
               .listOperators(user)
               .flatMap(QueryOperators::streamRows);
       case "query_history" -> Stream.empty(); // It has no stored table yet.
+      case "retention" ->
+          new RetentionTable(getSnapshot().getState(), getAccess(), context.getStatementStartTime())
+              .streamRows();
       case "loads" -> describeVisibleLoads();
       case "tables" ->
           getSnapshot().getTables().stream()

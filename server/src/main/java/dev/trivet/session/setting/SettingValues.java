@@ -75,12 +75,19 @@ public final class SettingValues {
   }
 
   static Duration parseDuration(String value) {
-    return Duration.ofMillis(parseQuantity(value, MILLISECOND_UNITS, Integer.MAX_VALUE));
+    return Duration.ofMillis(parseMilliseconds(value, Integer.MAX_VALUE));
+  }
+
+  static long parseMilliseconds(String value, long maximum) {
+    return parseQuantity(value, MILLISECOND_UNITS, maximum);
+  }
+
+  static String normalizeDuration(String text) {
+    return formatMilliseconds(parseDuration(text).toMillis());
   }
 
   /** Prints a duration in the largest unit that divides it, as PostgreSQL does. */
-  static String normalizeDuration(String value) {
-    long millis = parseDuration(value).toMillis();
+  static String formatMilliseconds(long millis) {
     return MILLISECOND_UNITS.stream()
         .filter(unit -> millis > 0 && millis % unit.getValue() == 0)
         .map(unit -> millis / unit.getValue() + unit.getKey())

@@ -98,7 +98,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
     Settings settings = context.getSession().settings();
     return new QueryRequest(
         query,
-        context.getSnapshot(),
+        context.getQuerySnapshot(),
         settings.getPlannerSettings(),
         new ExecutionOptions(
             Integer.parseInt(settings.getValue(SettingDefinitions.BATCH_ROW_COUNT)),

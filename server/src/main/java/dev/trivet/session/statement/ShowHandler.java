@@ -1,5 +1,6 @@
 package dev.trivet.session.statement;
 
+import dev.trivet.catalog.SystemSetting;
 import dev.trivet.columnar.DataType;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
@@ -20,20 +21,23 @@ record ShowHandler(String name) implements StatementHandler {
             ? settings.getValues(_ -> true).entrySet().stream()
                 .map(entry -> List.of(entry.getKey(), entry.getValue()))
                 .toList()
-            : List.of(List.of(settings.getValue(SettingDefinitions.getSetting(name))));
+            : List.of(List.of(context.findSetting(getCanonicalName()).orElseThrow()));
     return Result.ofStrings("SHOW", describeColumns(context), rows);
   }
 
   @Override
   public List<ResultColumn> describeColumns(StatementContext context) {
-    Stream<String> names =
-        isAll()
-            ? Stream.of("name", "setting")
-            : Stream.of(SettingDefinitions.getSetting(name).name());
+    Stream<String> names = isAll() ? Stream.of("name", "setting") : Stream.of(getCanonicalName());
     return names.map(columnName -> ResultColumn.of(columnName, DataType.TEXT)).toList();
   }
 
   private boolean isAll() {
     return name.equals("all");
+  }
+
+  private String getCanonicalName() {
+    return SystemSetting.findSetting(name)
+        .map(SystemSetting::getName)
+        .orElseGet(() -> SettingDefinitions.getSetting(name).name());
   }
 }

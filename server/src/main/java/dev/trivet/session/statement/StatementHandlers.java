@@ -20,6 +20,7 @@ import dev.trivet.session.definition.ReassignOwnedHandler;
 import dev.trivet.session.definition.RenameRelationHandler;
 import dev.trivet.session.definition.RenameSchemaHandler;
 import dev.trivet.session.definition.TruncateHandler;
+import dev.trivet.session.definition.UndropTableHandler;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.ParsedStatement;
 import java.util.function.Function;
@@ -55,6 +56,8 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
       case Statement.RenameSchema rename -> adapter.apply(new RenameSchemaHandler(rename));
       case Statement.DropSchemas drop -> adapter.apply(new DropSchemasHandler(drop));
       case Statement.Truncate truncate -> adapter.apply(new TruncateHandler(truncate));
+      case Statement.UndropTable undrop -> adapter.apply(new UndropTableHandler(undrop.table()));
+      case Statement.AlterSystem alter -> new AlterSystemHandler(alter);
       case Statement.Comment comment -> adapter.apply(new CommentHandler(comment));
       case Statement.CreateUser create -> adapter.apply(new CreateUserHandler(create));
       case Statement.AlterUser alter -> adapter.apply(new AlterUserHandler(alter));

@@ -9,6 +9,9 @@ public sealed interface FromItem {
   /** A table, view or CTE. */
   record NamedTable(QualifiedName name) implements FromItem {}
 
+  /** A table with FOR SYSTEM_TIME AS OF. */
+  record PastTable(QualifiedName name, SqlExpression time) implements FromItem {}
+
   /** A subquery. */
   record DerivedTable(Query query, boolean lateral) implements FromItem {}
 

@@ -108,6 +108,12 @@ public sealed interface Statement {
       ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements Statement {}
 
+  /** UNDROP TABLE. */
+  record UndropTable(QualifiedName table) implements Statement {}
+
+  /** ALTER SYSTEM. {@code value} is null for RESET and DEFAULT. */
+  record AlterSystem(String name, @Nullable String value) implements Statement {}
+
   /** TRUNCATE. */
   record Truncate(List<QualifiedName> tables) implements Statement {}
 

@@ -41,6 +41,7 @@ final class BindContext {
   private @Nullable View currentView;
   private int nestingDepth;
   private boolean readsCatalog;
+  private boolean readsPast;
   private boolean needsVirtualRows = true;
 
   BindContext(
@@ -189,6 +190,15 @@ final class BindContext {
   /** Binds system tables as empty, for a plan that never runs. Their rows describe each view. */
   void omitVirtualRows() {
     needsVirtualRows = false;
+  }
+
+  boolean isPastRead() {
+    return readsPast;
+  }
+
+  void markPastRead() {
+    readsPast = true;
+    session.markUnversionedRead();
   }
 
   boolean isCatalogRead() {

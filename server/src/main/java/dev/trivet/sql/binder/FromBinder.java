@@ -58,6 +58,7 @@ final class FromBinder {
   private Source bindItem(FromItem item, Namespace preceding) {
     return switch (item) {
       case FromItem.NamedTable table -> new RelationBinder(context).bind(table.name(), outer);
+      case FromItem.PastTable table -> new PastTableBinder(context).bindTable(table, outer);
       case FromItem.DerivedTable table -> {
         context.getPlans().countTable();
         Scope scope = table.lateral() ? outer.nest(preceding) : outer;

@@ -10,6 +10,7 @@ import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableHistory;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
@@ -66,6 +67,25 @@ public record NameResolver(
       return table;
     }
     throw createNotTableError(name);
+  }
+
+  /**
+   * Returns the retained tables of this name, the last dropped one first. A new schema has those of
+   * a dropped one of its name.
+   */
+  public List<Table> listDroppedTables(Schema schema, QualifiedName name) {
+    snapshot.checkNotBehind();
+    return snapshot.getState().retention().listDroppedTables().stream()
+        .filter(dropped -> dropped.table().name().equals(Identifiers.truncateName(name.name())))
+        .filter(
+            dropped ->
+                getDatabase()
+                    .findSchema(dropped.table().getSchemaId())
+                    .map(Schema::name)
+                    .orElse(dropped.schemaName())
+                    .equals(schema.name()))
+        .map(TableHistory.DroppedTable::table)
+        .toList();
   }
 
   /** Returns the schema of the system table that {@code name} denotes, if it denotes one. */

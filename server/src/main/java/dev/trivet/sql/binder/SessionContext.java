@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.AccessControl;
+import dev.trivet.catalog.Table;
 import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Statement;
@@ -67,6 +68,14 @@ public interface SessionContext {
 
   /** Records that the statement reads a system table or a setting, which has no version. */
   default void markUnversionedRead() {}
+
+  /**
+   * Returns the committed rows of {@code table} at {@code micros} since 1970-01-01 UTC, for one
+   * scan.
+   */
+  default Table openPastTable(Table table, long micros) {
+    throw SqlException.unsupported("FOR SYSTEM_TIME AS OF", 0);
+  }
 
   /** Reserves memory for what the statement's text does not show, until its end, or throws. */
   default void reserveWorkingBytes(long bytes) {}

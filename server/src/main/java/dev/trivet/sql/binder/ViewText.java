@@ -5,6 +5,7 @@ import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.View;
+import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.TableReferences;
@@ -51,6 +52,9 @@ public record ViewText(String sql, SortedMap<String, Long> dependencyIds) {
    * name that denotes something else gets its schema in the text.
    */
   static ViewText create(Statement.CreateView create, BindContext context) {
+    if (context.isPastRead()) {
+      throw SqlException.unsupported("FOR SYSTEM_TIME AS OF in a view", 0);
+    }
     SortedMap<String, Long> ids = new TreeMap<>();
     Map<Integer, TableReferences.Replacement> replacements = new HashMap<>();
     for (NameBinding binding : context.getNameBindings()) {

@@ -282,7 +282,12 @@ final class QueryBuilder {
 
   private FromItem buildTable(TablePrimaryContext table) {
     FromItem item;
-    if (table.qualifiedName() != null) {
+    if (table.time != null) {
+      item =
+          new FromItem.PastTable(
+              Tokens.getQualifiedName(table.qualifiedName()),
+              getExpressionBuilder().build(table.time));
+    } else if (table.qualifiedName() != null) {
       item = new FromItem.NamedTable(Tokens.getQualifiedName(table.qualifiedName()));
     } else if (table.query() != null) {
       item = new FromItem.DerivedTable(buildQuery(table.query()), table.lateral != null);

@@ -97,6 +97,12 @@ final class StatementBuilder {
       case PostgresParser.DropSchemaContext drop -> SchemaStatementBuilder.buildDrop(drop);
       case PostgresParser.MoveRelationContext move -> SchemaStatementBuilder.buildMove(move);
       case DropRelationContext drop -> buildDrop(drop);
+      case PostgresParser.UndropTableContext undrop ->
+          new Statement.UndropTable(getQualifiedName(undrop.qualifiedName()));
+      case PostgresParser.AlterSystemContext alter ->
+          new Statement.AlterSystem(
+              String.join(".", Tokens.getNameParts(alter.settingName())),
+              alter.optionValue() == null ? null : getOptionValue(alter.optionValue()));
       case TruncateContext truncate ->
           new Statement.Truncate(getQualifiedNames(truncate.qualifiedNames()));
       case AnalyzeContext analyze ->

@@ -104,7 +104,7 @@ class CatalogImageTest {
   }
 
   private CatalogEntry createEntry(Change... changes) {
-    return new CatalogEntry(UUID.randomUUID(), 0, image.state().version(), List.of(changes));
+    return new CatalogEntry(UUID.randomUUID(), 0, image.state().version(), List.of(changes), 0);
   }
 
   private Outcome applyChanges(Change... changes) {

@@ -6,6 +6,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Database;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.RemovalState;
+import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
@@ -172,7 +173,8 @@ class LegacyLoadComparisonTest {
             null,
             false,
             RemovalState.NONE,
-            Map.of());
+            Map.of(),
+            Retention.NONE);
     return placement.getNodeIds().stream()
         .map(new LegacyLoadComparison(state, inventories, declaredIds)::getVerdict)
         .toList();

@@ -1,0 +1,99 @@
+package dev.trivet.catalog;
+
+import dev.trivet.storage.table.StoredLoad;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * The past of all tables, which UNDROP and FOR SYSTEM_TIME AS OF read.
+ *
+ * @param commitMicros the time of the last entry. It increases with every entry, whatever the
+ *     coordinators' clocks do, and is 0 while all entries are of formats 1 to 5.
+ * @param startMicros the times before it are released
+ * @param histories by table id. A table without one has not changed since {@code startMicros}.
+ */
+public record Retention(long commitMicros, long startMicros, Map<Long, TableHistory> histories) {
+  public static final Retention NONE = new Retention(0, 0, Map.of());
+
+  /** Returns whether changes of {@code table} are recorded. */
+  public static boolean coversTable(Table table, Database database) {
+    return database
+            .findSchema(table.getSchemaId())
+            .filter(schema -> !schema.isTemporary())
+            .isPresent()
+        && table.getKind() == ObjectKind.TABLE;
+  }
+
+  /**
+   * Returns the time before which {@code trivet.retention} retains nothing at {@code nowMicros}.
+   */
+  public static long computeExpiryMicros(CatalogObjects objects, long nowMicros) {
+    return nowMicros - TimeUnit.MILLISECONDS.toMicros(SystemSetting.RETENTION.getValue(objects));
+  }
+
+  public static Instant toInstant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+
+  public TableHistory getHistory(long tableId) {
+    return histories.getOrDefault(tableId, TableHistory.EMPTY);
+  }
+
+  /** Returns the earliest time of the table that is not released. */
+  public long getStartMicros(long tableId) {
+    return Math.max(startMicros, getHistory(tableId).startMicros());
+  }
+
+  public Stream<StoredLoad> streamStoredLoads() {
+    return histories.values().stream().flatMap(TableHistory::streamStoredLoads);
+  }
+
+  /** Returns the dropped tables, the last one first. */
+  public List<TableHistory.DroppedTable> listDroppedTables() {
+    return histories.values().stream()
+        .flatMap(history -> Stream.ofNullable(history.dropped()))
+        .sorted(
+            Comparator.comparingLong(TableHistory.DroppedTable::dropMicros)
+                .thenComparingLong(dropped -> dropped.table().id())
+                .reversed())
+        .toList();
+  }
+
+  /** Returns the earliest time up to which a release shrinks the catalog. */
+  public OptionalLong findOldestMicros() {
+    return histories.values().stream()
+        .flatMapToLong(history -> history.findOldestMicros().stream())
+        .min();
+  }
+
+  /**
+   * Returns, for each table with over {@code maxCount} commits, the release that leaves 7/8 of
+   * that.
+   */
+  public Map<Long, Long> findExcessCommits(int maxCount) {
+    Map<Long, Long> microsByTable = new HashMap<>();
+    histories.forEach(
+        (tableId, history) -> {
+          int count = history.commits().getEntryCount();
+          if (count > maxCount) {
+            microsByTable.put(tableId, history.commits().getMicros(count - maxCount * 7 / 8));
+          }
+        });
+    return microsByTable;
+  }
+
+  /** Returns this with {@code mapper}, which keeps ids and rows, applied to every load. */
+  public Retention mapStoredLoads(UnaryOperator<StoredLoad> mapper) {
+    Map<Long, TableHistory> mapped = new HashMap<>(histories);
+    mapped.replaceAll((_, history) -> history.mapStoredLoads(mapper));
+    return new Retention(commitMicros, startMicros, mapped);
+  }
+}

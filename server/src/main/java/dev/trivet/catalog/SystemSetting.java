@@ -1,0 +1,44 @@
+package dev.trivet.catalog;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The settings of the whole cluster, which ALTER SYSTEM stores in the {@link Database}. */
+public enum SystemSetting {
+  RETENTION("trivet.retention", Unit.MILLISECONDS, Duration.ofDays(1).toMillis());
+
+  /** What a value counts. */
+  public enum Unit {
+    MILLISECONDS,
+    BYTES
+  }
+
+  private final String settingName;
+  private final Unit unit;
+  private final long defaultValue;
+
+  SystemSetting(String settingName, Unit unit, long defaultValue) {
+    this.settingName = settingName;
+    this.unit = unit;
+    this.defaultValue = defaultValue;
+  }
+
+  public static Optional<SystemSetting> findSetting(String name) {
+    return Stream.of(values())
+        .filter(setting -> setting.settingName.equalsIgnoreCase(name))
+        .findAny();
+  }
+
+  public String getName() {
+    return settingName;
+  }
+
+  public Unit getUnit() {
+    return unit;
+  }
+
+  public long getValue(CatalogObjects objects) {
+    return objects.database().settings().getOrDefault(settingName, defaultValue);
+  }
+}
