@@ -99,6 +99,10 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>-Xmx6g --enable-native-access=ALL-UNNAMED</argLine>
+          <!-- A repeated query must run again, in this JVM and in the coordinators that it starts. -->
+          <environmentVariables>
+            <TRIVET_RESULT_CACHE>off</TRIVET_RESULT_CACHE>
+          </environmentVariables>
           <!-- Test classes share a cluster, so their order must not depend on the file system. -->
           <runOrder>alphabetical</runOrder>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

@@ -31,6 +31,7 @@ class LayeringTest {
           "sql",
           "optimizer",
           "coordinator",
+          "reuse",
           "copy",
           "pgcatalog",
           "session",

@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A tour of a small throttled cluster. It leaves no process or file behind. */
@@ -49,7 +50,7 @@ public record Demo(PrintWriter output) {
   private boolean showQueries(Dataset dataset, String url) throws IOException, SQLException {
     boolean isRight = true;
     try (Connection connection = SqlUrl.parse(url).connect()) {
-      Jdbc.execute(connection, "SET trivet.buffer_cache = off");
+      Jdbc.applySettings(connection, Map.of());
       for (Query query : dataset.workload().selectQueries(QUERY_NAMES)) {
         isRight &= showQuery(connection, query, dataset.getReferenceAnswer(query));
       }

@@ -1,5 +1,6 @@
 package dev.trivet.benchmark;
 
+import dev.trivet.columnar.SqlState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,10 +19,26 @@ public final class Jdbc {
     }
   }
 
-  /** Turns the buffer cache off, as every benchmark does, and then applies {@code settings}. */
+  /**
+   * Makes every query of {@code trivet} read its tables, and returns it. Every harness calls this.
+   */
+  public static Connection disableResultCache(Connection trivet) throws SQLException {
+    try {
+      execute(trivet, "SET trivet.result_cache = off");
+    } catch (SQLException error) {
+      // A release without the setting has no cache either.
+      if (!SqlState.UNDEFINED_OBJECT.getCode().equals(error.getSQLState())) {
+        trivet.close();
+        throw error;
+      }
+    }
+    return trivet;
+  }
+
+  /** Turns both caches off, as every benchmark does, and then applies {@code settings}. */
   public static void applySettings(Connection trivet, Map<String, String> settings)
       throws SQLException {
-    execute(trivet, "SET trivet.buffer_cache = off");
+    execute(disableResultCache(trivet), "SET trivet.buffer_cache = off");
     for (Map.Entry<String, String> setting : settings.entrySet()) {
       execute(trivet, "SET " + setting.getKey() + " = " + quoteLiteral(setting.getValue()));
     }

@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -61,7 +62,7 @@ public record ResourceAudit(LocalCluster cluster) {
   /** Runs a query twice, and measures the second run, which loads no classes from disk. */
   public QueryBytes measureQuery(Connection connection, String sql) throws SQLException {
     String statement = "EXPLAIN (ANALYZE, FORMAT JSON) " + sql;
-    Jdbc.execute(connection, "SET trivet.buffer_cache = off");
+    Jdbc.applySettings(connection, Map.of());
     Jdbc.execute(connection, statement);
     long startControlBytes = sumControlBytes();
     long startSystemBytes = sumSystemBytes();

@@ -34,7 +34,7 @@ record SmallLoads(Dataset dataset, int loadCount) {
 
   /** Replaces both tables by all their files, or by all but the last. */
   void reloadTables(String url, boolean omitsLastFile) throws SQLException {
-    try (Connection connection = SqlUrl.parse(url).connect()) {
+    try (Connection connection = Jdbc.disableResultCache(SqlUrl.parse(url).connect())) {
       Jdbc.execute(connection, "TRUNCATE " + String.join(", ", TABLE_NAMES));
     }
     for (Table table : getTables()) {

@@ -48,7 +48,7 @@ public record TransferBenchmark(Dataset dataset, int runCount, String python, Pr
     Path directory = Files.createTempDirectory("trivet-transfer-");
     try (PostgresServer postgres = PostgresServer.start();
         Connection duckDb = dataset.openDuckDb();
-        Connection trivet = SqlUrl.parse(url).connect();
+        Connection trivet = Jdbc.disableResultCache(SqlUrl.parse(url).connect());
         Connection reference = postgres.connect()) {
       Path csv = directory.resolve("sales.csv");
       Jdbc.execute(duckDb, "COPY sales TO " + Jdbc.quoteLiteral(csv));

@@ -33,7 +33,7 @@ record TransferClients(String url, String python) {
 
   /** Reads every value as an object, and returns the sum of the quantities. */
   long fetchThroughJdbc(String table) throws SQLException {
-    try (Connection connection = SqlUrl.parse(url).connect();
+    try (Connection connection = Jdbc.disableResultCache(SqlUrl.parse(url).connect());
         Statement statement = connection.createStatement()) {
       // pgjdbc fetches in portions only inside a transaction.
       connection.setAutoCommit(false);
@@ -64,6 +64,7 @@ record TransferClients(String url, String python) {
   private String runProgram(String... command) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().put("DATABASE_URL", url);
+    builder.environment().put("PGOPTIONS", "-c trivet.result_cache=off");
     Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     if (process.onExit().join().exitValue() != 0) {

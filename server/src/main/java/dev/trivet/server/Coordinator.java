@@ -33,6 +33,7 @@ import dev.trivet.node.NodeMessages.PlacementWarnings;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
+import dev.trivet.reuse.ResultCache;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
 import dev.trivet.session.monitoring.HistoryService;
@@ -124,6 +125,7 @@ public final class Coordinator implements AutoCloseable {
                     catalog,
                     transactions,
                     queryRunner,
+                    ResultCache.createForHeap(Runtime.getRuntime().maxMemory()),
                     membership,
                     transport,
                     config.coordinators())));

@@ -6,6 +6,7 @@ import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeAddress;
+import dev.trivet.reuse.ResultCache;
 import java.util.List;
 
 /** The parts of a coordinator that sessions use. */
@@ -13,6 +14,7 @@ public record Services(
     Catalog catalog,
     Transactions transactions,
     QueryRunner queryRunner,
+    ResultCache resultCache,
     Membership membership,
     Transport transport,
     List<NodeAddress> coordinators) {

@@ -2,6 +2,8 @@ package dev.trivet.web;
 
 import dev.trivet.io.Usage;
 import dev.trivet.io.control.IoControl.Counters;
+import dev.trivet.reuse.ResultCache;
+import dev.trivet.reuse.Reuse;
 import dev.trivet.session.SessionManager;
 import dev.trivet.session.monitoring.QueryLog;
 import dev.trivet.session.monitoring.QueryRecord.State;
@@ -33,6 +35,7 @@ final class Metrics {
     JvmMemoryMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);
     addQueryMetrics(sessions.getQueryLog());
+    addCacheMetrics(sessions.getServices().resultCache());
     addWorkerMetrics(WorkerSample.sampleAll(sessions.getServices()));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
@@ -59,6 +62,17 @@ final class Metrics {
       ended.labelValues(state.toString()).inc(log.getEndedCount(state));
     }
     addCounter("query_seconds", "Elapsed time of ended queries.").inc(log.getEndedSeconds());
+  }
+
+  private void addCacheMetrics(ResultCache cache) {
+    addGauge("result_cache_bytes", "Stored results and states.")
+        .set((double) cache.getRetainedBytes());
+    Counter queries =
+        addCounter(
+            "result_cache_queries", "Answered queries that did not bypass the cache.", "outcome");
+    for (Reuse reuse : Reuse.values()) {
+      queries.labelValues(reuse.toString()).inc(cache.getQueryCount(reuse));
+    }
   }
 
   private void addWorkerMetrics(List<WorkerSample> workers) {

@@ -1,5 +1,6 @@
 -- The statements behind the workers' ahead-of-time cache (AotTraining.java): web traffic with the
 -- common column types and value distributions, and queries with the common operators.
+SET trivet.result_cache = off;
 CREATE TABLE numbers AS SELECT n::bigint FROM generate_series(0, 899999) n;
 CREATE TABLE steps (step integer NOT NULL) DISTRIBUTED REPLICATED;
 INSERT INTO steps SELECT n FROM numbers WHERE n < 14;

@@ -76,7 +76,8 @@ final class BenchmarkOptions {
   @Option(
       names = "--set",
       paramLabel = "NAME=VALUE",
-      description = "A session setting. trivet.buffer_cache is off unless set here.")
+      description =
+          "A session setting. trivet.buffer_cache and trivet.result_cache are off unless set here.")
   Map<String, String> settings = new LinkedHashMap<>();
 
   @Option(

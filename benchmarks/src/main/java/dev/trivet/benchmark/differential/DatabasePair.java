@@ -14,7 +14,8 @@ import java.util.List;
 final class DatabasePair implements AutoCloseable {
   private static final int MAX_ROW_COUNT = 50_000;
   private static final int REFERENCE_TIMEOUT_SECONDS = 1;
-  private static final String RESET_SESSION = "RESET ALL; SET statement_timeout = '60s'";
+  private static final String RESET_SESSION =
+      "RESET ALL; SET trivet.result_cache = off; SET statement_timeout = '60s'";
 
   private final Connection trivet;
   private final Connection reference;

@@ -72,7 +72,8 @@ public final class ScriptTester {
     SampleTables tables = new ScriptGenerator(grammar, ~tableSeed).generateTables();
     long firstSeed = Math.max(options.firstSeed(), tableSeed * SCRIPTS_PER_TABLE_SEED);
     long endSeed = Math.min(getEndSeed(), (tableSeed + 1) * SCRIPTS_PER_TABLE_SEED);
-    try (ScriptRunner runner = new ScriptRunner(cluster.connect(), reference.connect())) {
+    try (ScriptRunner runner =
+        new ScriptRunner(Jdbc.disableResultCache(cluster.connect()), reference.connect())) {
       runner.createTables(grammar, tables);
       for (long seed = firstSeed; seed < endSeed; seed++) {
         runScript(runner, tables, seed);

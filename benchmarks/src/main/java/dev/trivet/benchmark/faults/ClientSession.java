@@ -2,6 +2,7 @@ package dev.trivet.benchmark.faults;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.faults.Event.Call;
 import dev.trivet.benchmark.faults.Event.Failure;
 import dev.trivet.columnar.TrivetException;
@@ -107,7 +108,8 @@ final class ClientSession implements AutoCloseable {
         IntStream.range(0, hosts.size())
             .mapToObj(offset -> hosts.get((preferredIndex + offset) % hosts.size()))
             .collect(joining(","));
-    Connection opened = SqlUrl.parse(urlPrefix + rotatedHosts + OPTIONS).connect();
+    Connection opened =
+        Jdbc.disableResultCache(SqlUrl.parse(urlPrefix + rotatedHosts + OPTIONS).connect());
     HostSpec host = opened.unwrap(BaseConnection.class).getQueryExecutor().getHostSpec();
     hostIndex = Math.max(0, hosts.indexOf(host.toString()));
     connection = opened;

@@ -97,7 +97,8 @@ final class RecoveryTrials {
 
   /** Connects with all hosts in the URL, as a client that has lost its coordinator does. */
   private double measureOutage(long faultNanos) throws SQLException {
-    try (Connection connection = SqlUrl.parse(cluster.getUrl()).connect()) {
+    try (Connection connection =
+        Jdbc.disableResultCache(SqlUrl.parse(cluster.getUrl()).connect())) {
       Jdbc.execute(connection, PROBE_QUERY);
       return (System.nanoTime() - faultNanos) / 1e9;
     }

@@ -1,5 +1,6 @@
 package dev.trivet.benchmark.logic;
 
+import dev.trivet.benchmark.Jdbc;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.SqlUrl;
@@ -95,7 +96,7 @@ public final class LogicSuite {
   /** A failed statement ends the run: its table may be the user's own, which must stay as it is. */
   private List<String> runRecords(List<LogicRecord> records) {
     List<String> failures = new ArrayList<>();
-    try (Connection connection = url.connect()) {
+    try (Connection connection = Jdbc.disableResultCache(url.connect())) {
       for (LogicRecord record : records) {
         Optional<String> failure = record.run(connection);
         failure.ifPresent(reason -> failures.add("FAILED " + record.sql() + "\n  " + reason));
@@ -110,7 +111,7 @@ public final class LogicSuite {
   }
 
   private void dropTables(String text) {
-    try (Connection connection = url.connect();
+    try (Connection connection = Jdbc.disableResultCache(url.connect());
         Statement statement = connection.createStatement()) {
       for (Matcher table = CREATE_TABLE.matcher(text); table.find(); ) {
         statement.execute("DROP TABLE IF EXISTS " + table.group(1) + " CASCADE");

@@ -1,5 +1,6 @@
 package dev.trivet.benchmark.memory;
 
+import dev.trivet.benchmark.Jdbc;
 import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.columnar.SqlState;
@@ -56,7 +57,7 @@ public final class LargeStatementCheck {
   public Report runStatements(
       IntFunction<LargeStatement> generator, int firstSeed, int count, int clientCount)
       throws SQLException {
-    try (Connection connection = url.connect()) {
+    try (Connection connection = Jdbc.disableResultCache(url.connect())) {
       LargeTables.createTables(connection);
       AtomicInteger nextIndex = new AtomicInteger();
       CompletableFuture<Void> clients =
@@ -139,7 +140,7 @@ public final class LargeStatementCheck {
   private long runSession(LargeStatement statement, Phaser completion) throws SQLException {
     Connection connection;
     try {
-      connection = url.connect();
+      connection = Jdbc.disableResultCache(url.connect());
     } catch (SQLException | RuntimeException error) {
       completion.arrive();
       throw error;

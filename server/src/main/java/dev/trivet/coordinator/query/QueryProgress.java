@@ -75,7 +75,7 @@ public final class QueryProgress {
     lastUpdate = update;
   }
 
-  synchronized void setPhase(Phase newPhase) {
+  public synchronized void setPhase(Phase newPhase) {
     endedPhaseSeconds = getPhaseSeconds();
     phaseStartNanos = clock.getNanoTime();
     phase = newPhase;

@@ -26,4 +26,8 @@ public record QueryRequest(
   public QueryRequest withSettings(PlannerSettings newSettings) {
     return new QueryRequest(query, snapshot, newSettings, options, progress, load);
   }
+
+  public QueryRequest withQuery(BoundQuery newQuery, QueryProgress newProgress) {
+    return new QueryRequest(newQuery, snapshot, settings, options, newProgress, load);
+  }
 }

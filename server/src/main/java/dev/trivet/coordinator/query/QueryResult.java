@@ -27,6 +27,11 @@ public final class QueryResult implements BatchReader {
     return reader.read();
   }
 
+  /** Returns another reader of all rows. */
+  public BatchReader openReader() {
+    return spool.openReader();
+  }
+
   public long getRowCount() {
     return spool.getRowCount();
   }

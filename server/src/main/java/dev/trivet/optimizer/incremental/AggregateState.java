@@ -53,12 +53,17 @@ final class AggregateState implements StateForm {
   static @Nullable AggregateState create(
       Aggregate aggregate, Table factTable, ColumnAllocator allocator) {
     Set<Column> factKeys = findKeyColumns(aggregate.input(), factTable);
+    // A further key would spread one counted value over several rows of the state.
+    boolean addsDistinctCounts =
+        aggregate.calls().stream()
+            .filter(AggregateCall::distinct)
+            .allMatch(
+                call -> call.function().equals("count") && factKeys.containsAll(call.arguments()));
     SplitAggregates steps =
         new SplitAggregates(new ArrayList<>(), new ArrayList<>(), new HashMap<>());
     List<AggregateCall> keyedCalls = new ArrayList<>();
     for (AggregateCall call : aggregate.calls()) {
-      if (call.distinct()
-          && !(call.function().equals("count") && factKeys.containsAll(call.arguments()))) {
+      if (call.distinct() && !addsDistinctCounts) {
         keyedCalls.add(call);
         continue;
       }

@@ -99,6 +99,7 @@ public final class QueryHistory {
             null,
             null,
             0,
+            null,
             "",
             "%.400s".formatted(error.getMessage()));
     return new HistoryEntry(status, origin, tag, error.getSqlState(), null, false);

@@ -3,6 +3,7 @@ package dev.trivet.session.monitoring;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryProgress;
+import dev.trivet.reuse.Reuse;
 import dev.trivet.session.Login;
 import dev.trivet.session.SessionState;
 import dev.trivet.session.setting.SettingDefinitions;
@@ -65,6 +66,7 @@ public final class QueryRecord {
   private volatile Runnable canceller = () -> {};
   private volatile long id;
   private volatile long rowCount;
+  private volatile @Nullable Reuse reuse;
   private volatile @Nullable Outcome outcome;
 
   public QueryRecord(SessionState session, String sql) {
@@ -116,6 +118,7 @@ public final class QueryRecord {
         progress.getPlan().map(plan -> plan.prediction().seconds()).orElse(null),
         getState() == State.FINISHED ? Double.valueOf(1) : progress.getDoneFraction().orElse(null),
         rowCount,
+        Objects.toString(reuse, null),
         shownText,
         ended == null ? null : ended.error());
   }
@@ -180,6 +183,10 @@ public final class QueryRecord {
   /** Lets the statement use the reserve of the history's buffer. */
   public void markAudited() {
     isAudited = true;
+  }
+
+  public void setReuse(Reuse newReuse) {
+    reuse = newReuse;
   }
 
   public void setRowCount(long newRowCount) {

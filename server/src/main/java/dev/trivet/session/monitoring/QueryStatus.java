@@ -20,6 +20,7 @@ public record QueryStatus(
     @Nullable Double predictedSeconds,
     @Nullable Double doneFraction,
     long rowCount,
+    @Nullable String resultCache,
     String text,
     @Nullable String error) {
   /** Returns the row of {@code system.queries}. */
@@ -35,6 +36,7 @@ public record QueryStatus(
         .setValue("query", text)
         .setValue("error", error)
         .setValue("coordinator_id", coordinatorId)
+        .setValue("result_cache", resultCache)
         .setValue("progress", doneFraction);
   }
 }

@@ -52,6 +52,11 @@ public final class SettingDefinitions {
   public static final Setting LOAD_LABEL = defineText("trivet.load_label", "");
   public static final Setting BUFFER_CACHE = defineBoolean("trivet.buffer_cache", "on");
 
+  /** The coordinator's environment may change the default, as that of the tests does. */
+  public static final Setting RESULT_CACHE =
+      defineBoolean(
+          "trivet.result_cache", "off".equals(System.getenv("TRIVET_RESULT_CACHE")) ? "off" : "on");
+
   /**
    * {@code fair} gives each running query an equal share, so no wait depends on a prediction. It is
    * not the default because it lengthens the waits under load: see journal/query-scheduling.md. Use
@@ -117,6 +122,7 @@ public final class SettingDefinitions {
             Stream.of(
                 LOAD_LABEL,
                 BUFFER_CACHE,
+                RESULT_CACHE,
                 SCHEDULING,
                 BATCH_ROW_COUNT,
                 QUERY_MEMORY_BYTES,

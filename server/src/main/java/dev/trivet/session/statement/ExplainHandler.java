@@ -9,6 +9,8 @@ import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.explain.Explain;
 import dev.trivet.pgcatalog.PgType;
 import dev.trivet.plan.QueryStatistics;
+import dev.trivet.reuse.CachedQuery;
+import dev.trivet.reuse.Reuse;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
 import dev.trivet.session.result.Result;
@@ -17,6 +19,7 @@ import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.BoundQuery;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** EXPLAIN. It needs the privileges of the {@code explained} statement. */
@@ -38,7 +41,7 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
       return planQuery(context, query, record);
     }
     try (QueryResult result = new QueryCommands(context, record).runQuery(query, null)) {
-      return formatPlan(result.getPlan(), result.getStatistics());
+      return formatPlan(result.getPlan(), result.getStatistics(), Reuse.MISS);
     }
   }
 
@@ -50,7 +53,15 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
 
   private Result planQuery(StatementContext context, BoundQuery query, QueryRecord record) {
     QueryRequest request = QueryCommands.createRequest(context, query, null, record.getProgress());
-    return formatPlan(context.getSession().getServices().queryRunner().explain(request), null);
+    Reuse reuse =
+        explain.statement() instanceof Statement.Select
+            ? new QueryCommands(context, record)
+                .findCachedQuery(query)
+                .map(CachedQuery::predictReuse)
+                .orElse(Reuse.MISS)
+            : Reuse.MISS;
+    return formatPlan(
+        context.getSession().getServices().queryRunner().explain(request), null, reuse);
   }
 
   private BoundQuery bindExplained(Binder binder) {
@@ -66,11 +77,19 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
     };
   }
 
-  private Result formatPlan(OptimizedPlan plan, @Nullable QueryStatistics statistics) {
+  private Result formatPlan(OptimizedPlan plan, @Nullable QueryStatistics statistics, Reuse reuse) {
     List<String> lines =
         explain.json()
             ? List.of(Explain.toJson(plan, statistics))
             : Explain.toText(plan, statistics);
+    if (reuse != Reuse.MISS && !explain.json()) {
+      lines =
+          Stream.concat(
+                  lines.stream(),
+                  Stream.of(
+                      "Result cache: %s; the plan above runs only after a miss".formatted(reuse)))
+              .toList();
+    }
     return Result.ofStrings("EXPLAIN", getColumns(), lines.stream().map(List::of).toList());
   }
 

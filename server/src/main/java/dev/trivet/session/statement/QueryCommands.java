@@ -6,7 +6,11 @@ import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.coordinator.query.ResultLoad;
 import dev.trivet.node.ExecutionOptions;
+import dev.trivet.reuse.CachedQuery;
+import dev.trivet.reuse.QueryEnvironment;
+import dev.trivet.reuse.ResultRows;
 import dev.trivet.session.Services;
+import dev.trivet.session.SessionState;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
 import dev.trivet.session.result.ResultColumn;
@@ -18,6 +22,7 @@ import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.binder.BoundQuery;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,19 +46,47 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   RowCursor openCursor(Query query) {
     record.publish();
     BoundQuery bound = context.bindCurrentQuery(query);
-    QueryResult result = runQuery(bound, null);
-    result.releasePlan();
-    return new RowCursor(getColumns(bound), result, result.getReaderBytes());
+    ResultRows rows =
+        findCachedQuery(bound)
+            .map(cached -> runCachedQuery(bound, cached))
+            .orElseGet(() -> ResultRows.of(runQuery(bound, null)));
+    return new RowCursor(getColumns(bound), rows.reader(), rows.readerBytes());
   }
 
-  /** Runs a query to its end. No error of the query can follow the result's first row. */
-  QueryResult runQuery(BoundQuery query, @Nullable ResultLoad load) {
-    record.publish();
+  /** Returns empty if {@code query} bypasses the result cache. */
+  Optional<CachedQuery> findCachedQuery(BoundQuery query) {
+    SessionState session = context.getSession();
+    if (!session.settings().isOn(SettingDefinitions.RESULT_CACHE) || context.hasUnversionedRead()) {
+      return Optional.empty();
+    }
+    return CachedQuery.create(
+        new QueryEnvironment(
+            session.getServices().resultCache(),
+            createRequest(query, null),
+            session.transaction().getTransaction().getCommittedState(),
+            request -> runRequest(context, request)));
+  }
+
+  private ResultRows runCachedQuery(BoundQuery query, CachedQuery cached) {
+    recordReads(query);
+    ResultRows rows = cached.runQuery(() -> runWithGuardedRetry(query, null));
+    record.setRowCount(rows.rowCount());
+    record.setReuse(cached.getReuse());
+    return rows;
+  }
+
+  private void recordReads(BoundQuery query) {
     context
         .getSession()
         .transaction()
         .getTransaction()
         .recordReads(query.relationIds(), context.getSnapshot());
+  }
+
+  /** Runs a query to its end. No error of the query can follow the result's first row. */
+  QueryResult runQuery(BoundQuery query, @Nullable ResultLoad load) {
+    record.publish();
+    recordReads(query);
     QueryResult result = runWithGuardedRetry(query, load);
     record.setRowCount(result.getRowCount());
     return result;

@@ -25,7 +25,7 @@ class HistoryBufferTest {
 
   private static HistoryEntry createEntry(long id) {
     return new HistoryEntry(
-        new QueryStatus(id, "c", 1, "ann", "finished", 0, 0, null, null, 0, "SELECT", null),
+        new QueryStatus(id, "c", 1, "ann", "finished", 0, 0, null, null, 0, null, "SELECT", null),
         new HistoryEntry.Origin(1, null, "", null),
         null,
         null,

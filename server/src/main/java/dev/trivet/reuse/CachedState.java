@@ -1,0 +1,119 @@
+package dev.trivet.reuse;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.TableWatermark;
+import dev.trivet.coordinator.query.QueryResult;
+import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.incremental.MergeablePlan;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Sort;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one subplan of a statement. */
+final class CachedState {
+  private final QueryEnvironment environment;
+  private final CatalogSnapshot snapshot;
+  private final MergeablePlan subplan;
+  private final ResultCache.Key key;
+  private final List<TableWatermark> watermarks;
+  private final long maxRowCount;
+  private boolean isReused;
+
+  CachedState(QueryEnvironment environment, MergeablePlan subplan, long maxValueCount) {
+    this.environment = environment;
+    this.subplan = subplan;
+    snapshot = environment.request().snapshot();
+    PlanNode plan = subplan.getStatePlan();
+    maxRowCount = maxValueCount / Math.max(1, plan.outputs().size());
+    key = environment.createKey(limitRows(plan), plan.outputs(), true);
+    watermarks = environment.listWatermarks(plan);
+  }
+
+  MergeablePlan getSubplan() {
+    return subplan;
+  }
+
+  /** Returns whether {@link #computeRows} has started from a stored state. */
+  boolean isReused() {
+    return isReused;
+  }
+
+  /** An earlier run decides this. Its failure counts until a table changes by more than appends. */
+  boolean isExpectedToFit(Estimator estimator) {
+    CacheEntry entry = environment.findEntry(key);
+    if (entry != null
+        && (entry.rows() != null
+            || entry.watermarks().stream()
+                .allMatch(
+                    old -> snapshot.getTable(old.tableId()).findAppendsSince(old).isPresent()))) {
+      return entry.rows() != null;
+    }
+    return 2 * estimator.estimate(subplan.getStatePlan()).rowCount() <= (double) maxRowCount;
+  }
+
+  boolean isReusable() {
+    CacheEntry entry = environment.findEntry(key);
+    return entry != null
+        && entry.rows() != null
+        && subplan.planDelta(entry.watermarks(), snapshot).isPresent();
+  }
+
+  /** Returns the state at the statement's snapshot and stores it, or empty if it is too large. */
+  Optional<StoredRows> computeRows() {
+    return environment.runAfterCurrent(
+        key,
+        () -> {
+          StoredRows rows = updateRows(environment.findEntry(key));
+          environment.putEntry(key, watermarks, rows);
+          return Optional.ofNullable(rows);
+        });
+  }
+
+  /** Keeps later statements from computing this state. */
+  void recordFailure() {
+    environment.putEntry(key, watermarks, null);
+  }
+
+  private @Nullable StoredRows updateRows(@Nullable CacheEntry entry) {
+    StoredRows oldRows = entry == null ? null : entry.rows();
+    MergeablePlan.Delta delta =
+        entry == null || oldRows == null
+            ? null
+            : subplan.planDelta(entry.watermarks(), snapshot).orElse(null);
+    if (entry == null || oldRows == null || delta == null) {
+      return runStatePlan(subplan.getStatePlan(), snapshot);
+    }
+    isReused = true;
+    if (entry.watermarks().equals(watermarks)) {
+      return oldRows;
+    }
+    StoredRows newRows = runStatePlan(delta.statePlan(), delta.snapshot());
+    if (newRows == null) {
+      return null;
+    }
+    return newRows.rowCount() == 0
+        ? oldRows
+        : runStatePlan(
+            subplan.mergeStates(
+                List.of(
+                    oldRows.toValues(subplan.allocateStateColumns()),
+                    newRows.toValues(subplan.allocateStateColumns()))),
+            snapshot);
+  }
+
+  private @Nullable StoredRows runStatePlan(PlanNode plan, CatalogSnapshot planSnapshot) {
+    try (QueryResult result = environment.runPlan(limitRows(plan), plan.outputs(), planSnapshot)) {
+      long maxBytes =
+          maxRowCount * Math.max(1, plan.outputs().size()) * CachedQuery.BYTES_PER_STATE_VALUE;
+      return result.getRowCount() > maxRowCount
+          ? null
+          : StoredRows.copyResult(result, plan.outputs(), maxBytes);
+    }
+  }
+
+  private PlanNode limitRows(PlanNode plan) {
+    return new Sort(plan, List.of(), 0, maxRowCount + 1);
+  }
+}
