@@ -15,20 +15,35 @@ import java.util.List;
  * The loads that arrive during a run: recent baskets and their sales, under new basket ids. Loads
  * are labeled with their index, so a later run on the same cluster continues the sequence.
  */
-public record NewSales(SiltmarkWorkload workload, Dataset dataset) {
-  /** 30 GB an hour at a full size of 30 TB, in four loads an hour. */
-  static final int SLICE_COUNT = 4000;
+public record NewSales(SiltmarkWorkload workload, Dataset dataset, Schedule schedule) {
+  /** Every {@code intervalHours}, a load adds one of {@code sliceCount} slices of the baskets. */
+  public record Schedule(String name, int sliceCount, double intervalHours) {
+    /** 30 GB an hour at a full size of 30 TB, in four loads an hour. */
+    public static final Schedule BATCHED = new Schedule("new", 4000, 0.25);
 
-  public static final double INTERVAL_HOURS = 0.25;
+    /** 20,000 of the full size's 305 billion sales a second, committed every 30 s. */
+    public static final Schedule CONTINUOUS = new Schedule("continuous", 500_000, 30 / 3600.0);
+
+    private String getLabelPrefix(String table) {
+      return "benchmark-" + name + "-" + table + "-";
+    }
+  }
 
   /** Baskets come first: without their sales they change no answer, so a load is one step. */
   static final List<String> TABLES = List.of("baskets", "sales");
 
-  private static final String LABEL_PREFIX = "benchmark-new-";
+  public NewSales(SiltmarkWorkload workload, Dataset dataset) {
+    this(workload, dataset, Schedule.BATCHED);
+  }
 
   /** Throws if the cluster's tables hold more than their dataset. */
   public static void checkNoneLoaded(String url) throws SQLException {
-    if (countLoads(url, TABLES.getFirst()) > 0) {
+    checkNoneLoaded(url, Schedule.BATCHED);
+    checkNoneLoaded(url, Schedule.CONTINUOUS);
+  }
+
+  private static void checkNoneLoaded(String url, Schedule schedule) throws SQLException {
+    if (countLoads(url, schedule, TABLES.getFirst()) > 0) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "\"trivet benchmark load\" has added sales to this cluster; use another cluster directory");
@@ -36,17 +51,19 @@ public record NewSales(SiltmarkWorkload workload, Dataset dataset) {
   }
 
   /** Returns the number of complete loads in the cluster, which is the index of the next one. */
-  static int countLoads(String url) throws SQLException {
-    return countLoads(url, TABLES.getLast());
+  int countLoads(String url) throws SQLException {
+    checkNoneLoaded(
+        url, schedule.equals(Schedule.BATCHED) ? Schedule.CONTINUOUS : Schedule.BATCHED);
+    return countLoads(url, schedule, TABLES.getLast());
   }
 
   /** Creates the files of a load unless they are cached. */
   void generateFiles(int loadIndex) throws IOException, SQLException {
-    if (loadIndex >= SLICE_COUNT) {
+    if (loadIndex >= schedule.sliceCount) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "a cluster takes at most %d loads of new sales; use another cluster directory"
-              .formatted(SLICE_COUNT));
+              .formatted(schedule.sliceCount));
     }
     for (String table : TABLES) {
       FileCache.createOnce(
@@ -61,7 +78,7 @@ public record NewSales(SiltmarkWorkload workload, Dataset dataset) {
               url,
               table,
               List.of(getFile(table, loadIndex)),
-              LABEL_PREFIX + table + "-" + loadIndex,
+              schedule.getLabelPrefix(table) + loadIndex,
               false,
               FileOptions.DEFAULT,
               LoadRequest.getDefaultThreadCount()));
@@ -69,13 +86,16 @@ public record NewSales(SiltmarkWorkload workload, Dataset dataset) {
   }
 
   Path getFile(String table, int loadIndex) {
-    return dataset.directory().resolve("new-sales").resolve(table + "-" + loadIndex + ".parquet");
+    return dataset
+        .directory()
+        .resolve(schedule.name + "-sales")
+        .resolve(table + "-" + loadIndex + ".parquet");
   }
 
   private void writeSlice(String table, int loadIndex, Path file) throws SQLException {
     try (Connection duckDb = DuckDb.open(dataset.directory().resolve("spill-new-sales"))) {
       Jdbc.execute(duckDb, "RESET integer_division");
-      workload.defineViews(duckDb, SLICE_COUNT - 1 - loadIndex, SLICE_COUNT);
+      workload.defineViews(duckDb, schedule.sliceCount - 1 - loadIndex, schedule.sliceCount);
       Jdbc.execute(
           duckDb,
           "CREATE VIEW new_rows AS SELECT * REPLACE (2 * basket_count() - basket_id AS basket_id)"
@@ -85,7 +105,7 @@ public record NewSales(SiltmarkWorkload workload, Dataset dataset) {
     }
   }
 
-  private static int countLoads(String url, String table) throws SQLException {
-    return DatasetLoader.findCommittedLabels(url, LABEL_PREFIX + table + "-").size();
+  private static int countLoads(String url, Schedule schedule, String table) throws SQLException {
+    return DatasetLoader.findCommittedLabels(url, schedule.getLabelPrefix(table)).size();
   }
 }

@@ -8,12 +8,17 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
 /**
- * Starts tasks at given times, however many are still running. Time in which none runs is skipped,
- * which changes no task's wait.
+ * Starts tasks at given times, however many are still running. Time in which none runs can be
+ * skipped, which changes no task's wait unless background work needs it.
  */
 final class OpenLoopDriver {
   private final List<CompletableFuture<?>> tasks = new ArrayList<>();
+  private final boolean skipsIdleTime;
   private long originNanos = System.nanoTime();
+
+  OpenLoopDriver(boolean skipsIdleTime) {
+    this.skipsIdleTime = skipsIdleTime;
+  }
 
   /**
    * Starts {@code task} at {@code seconds} on the schedule, which must not decrease between calls.
@@ -22,9 +27,12 @@ final class OpenLoopDriver {
   <T> CompletableFuture<T> startAt(double seconds, LongFunction<T> task) {
     long offsetNanos = (long) (seconds * 1e9);
     tasks.removeIf(CompletableFuture::isDone);
+    CompletableFuture<Void> idle =
+        skipsIdleTime
+            ? CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new))
+            : new CompletableFuture<>();
     Futures.await(
-        CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new))
-            .handle((_, _) -> true)
+        idle.handle((_, _) -> true)
             .completeOnTimeout(
                 false, originNanos + offsetNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
     originNanos = Math.min(originNanos, System.nanoTime() - offsetNanos);

@@ -72,8 +72,8 @@ public final class SnapshotReference implements AutoCloseable {
       String sql =
           "SELECT basket_count() * %d // %d * %d // basket_count()"
               .formatted(
-                  Math.max(0, NewSales.SLICE_COUNT - loadCount),
-                  NewSales.SLICE_COUNT,
+                  Math.max(0, newSales.schedule().sliceCount() - loadCount),
+                  newSales.schedule().sliceCount(),
                   WeekRange.WEEK_COUNT);
       return Integer.parseInt(Jdbc.queryStrings(generator, sql).getFirst());
     }

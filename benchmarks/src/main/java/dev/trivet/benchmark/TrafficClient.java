@@ -4,16 +4,15 @@ import dev.trivet.benchmark.TrafficPattern.Arrival;
 import dev.trivet.benchmark.Workload.Query;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Futures;
-import dev.trivet.loader.SqlUrl;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +33,10 @@ public final class TrafficClient implements AutoCloseable {
       String error,
       int minLoadCount,
       int maxLoadCount) {
+    double getCountedWaitSeconds() {
+      return answer == null ? Double.POSITIVE_INFINITY : waitSeconds;
+    }
+
     /** Returns whether the admission queue was full. */
     public boolean isRefused() {
       return error.startsWith(SqlState.INSUFFICIENT_RESOURCES.getCode());
@@ -41,34 +44,35 @@ public final class TrafficClient implements AutoCloseable {
   }
 
   /** The outcomes in arrival order, and each load's seconds from its scheduled start. */
-  public record Results(List<Outcome> outcomes, List<Double> loadSeconds) {}
+  public record Results(
+      List<Outcome> outcomes, List<Outcome> tileOutcomes, List<Double> loadSeconds) {}
+
+  /** The arrivals of one kind of user, and the outcomes of those that have started. */
+  private record QueryStream(
+      Deque<Arrival> pending, ConnectionPool pool, List<CompletableFuture<Outcome>> outcomes) {
+    QueryStream(List<Arrival> arrivals, ConnectionPool pool) {
+      this(new ArrayDeque<>(arrivals), pool, new ArrayList<>());
+    }
+
+    double getNextHours() {
+      return pending.isEmpty() ? Double.POSITIVE_INFINITY : pending.getFirst().hours();
+    }
+  }
 
   private final String url;
   private final NewSales newSales;
-  private final BlockingQueue<Connection> connections = new LinkedBlockingQueue<>();
+  private final ConnectionPool connections;
   private final AtomicInteger startedLoadCount;
   private final AtomicInteger acknowledgedLoadCount;
 
-  /** Opens {@code connectionCount} connections, each to a random one of the URL's coordinators. */
   public TrafficClient(
       String url, NewSales newSales, int connectionCount, Map<String, String> settings)
       throws SQLException {
     this.url = url;
     this.newSales = newSales;
-    startedLoadCount = new AtomicInteger(NewSales.countLoads(url));
+    startedLoadCount = new AtomicInteger(newSales.countLoads(url));
     acknowledgedLoadCount = new AtomicInteger(startedLoadCount.get());
-    SqlUrl balancedUrl =
-        SqlUrl.parse(url + (url.contains("?") ? "&" : "?") + "loadBalanceHosts=true");
-    try {
-      for (int i = 0; i < connectionCount; i++) {
-        Connection connection = balancedUrl.connect();
-        connections.add(connection);
-        Jdbc.applySettings(connection, settings);
-      }
-    } catch (SQLException error) {
-      close();
-      throw error;
-    }
+    connections = new ConnectionPool(url, connectionCount, settings);
   }
 
   /** Returns the number of loads of new sales that the cluster may hold. */
@@ -78,7 +82,7 @@ public final class TrafficClient implements AutoCloseable {
 
   /** Generates the files of the loads that {@link #sendArrivals} starts among {@code arrivals}. */
   public void prepareLoads(List<Arrival> arrivals) throws IOException, SQLException {
-    int loadCount = getLoadCount() + (int) (arrivals.getLast().hours() / NewSales.INTERVAL_HOURS);
+    int loadCount = getLoadCount() + countDueLoads(arrivals.getLast());
     for (int index = 0; index < loadCount; index++) {
       newSales.generateFiles(index);
     }
@@ -86,27 +90,50 @@ public final class TrafficClient implements AutoCloseable {
 
   /** Sends open-loop traffic, in which a projected second lasts {@code 1 / timeFactor} seconds. */
   public Results sendArrivals(List<Arrival> arrivals, double timeFactor) {
+    return sendArrivals(arrivals, List.of(), connections, timeFactor);
+  }
+
+  /**
+   * Also sends {@code tileArrivals}, none of them after the last of {@code arrivals}. No idle time
+   * is then skipped, because compaction runs in the many short gaps.
+   */
+  Results sendArrivals(
+      List<Arrival> arrivals,
+      List<Arrival> tileArrivals,
+      ConnectionPool tileConnections,
+      double timeFactor) {
     double secondsPerHour = 3600 / timeFactor;
-    OpenLoopDriver driver = new OpenLoopDriver();
-    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    OpenLoopDriver driver = new OpenLoopDriver(tileArrivals.isEmpty());
+    QueryStream queries = new QueryStream(arrivals, connections);
+    QueryStream tiles = new QueryStream(tileArrivals, tileConnections);
     List<CompletableFuture<Double>> loads = new ArrayList<>();
-    for (Arrival arrival : arrivals) {
-      while ((loads.size() + 1) * NewSales.INTERVAL_HOURS <= arrival.hours()) {
+    while (!queries.pending.isEmpty()) {
+      QueryStream stream = tiles.getNextHours() <= queries.getNextHours() ? tiles : queries;
+      Arrival arrival = stream.pending.removeFirst();
+      while (loads.size() < countDueLoads(arrival)) {
         CompletableFuture<Double> previous =
             loads.isEmpty() ? CompletableFuture.completedFuture(0.0) : loads.getLast();
-        double seconds = (loads.size() + 1) * NewSales.INTERVAL_HOURS * secondsPerHour;
+        double seconds = (loads.size() + 1) * newSales.schedule().intervalHours() * secondsPerHour;
         loads.add(driver.startAt(seconds, dueNanos -> runLoad(previous, dueNanos)));
       }
-      outcomes.add(
+      stream.outcomes.add(
           driver.startAt(
-              arrival.hours() * secondsPerHour, dueNanos -> runQuery(arrival.query(), dueNanos)));
+              arrival.hours() * secondsPerHour,
+              dueNanos -> runQuery(stream.pool, arrival.query(), dueNanos)));
     }
-    return new Results(Futures.awaitAll(outcomes), Futures.awaitAll(loads));
+    return new Results(
+        Futures.awaitAll(queries.outcomes),
+        Futures.awaitAll(tiles.outcomes),
+        Futures.awaitAll(loads));
   }
 
   /** Runs a query on the next free connection. Its wait counts from {@code dueNanos}. */
   public Outcome runQuery(Query query, long dueNanos) {
-    Connection connection = takeConnection();
+    return runQuery(connections, query, dueNanos);
+  }
+
+  private Outcome runQuery(ConnectionPool pool, Query query, long dueNanos) {
+    Connection connection = pool.takeConnection();
     int minLoadCount = acknowledgedLoadCount.get();
     Answer answer = null;
     String error = "";
@@ -115,7 +142,7 @@ public final class TrafficClient implements AutoCloseable {
     } catch (SQLException e) {
       error = e.getSQLState() + " " + e.getMessage();
     } finally {
-      connections.add(connection);
+      pool.releaseConnection(connection);
     }
     double waitSeconds = (System.nanoTime() - dueNanos) / 1e9;
     return new Outcome(query, dueNanos, waitSeconds, answer, error, minLoadCount, getLoadCount());
@@ -123,9 +150,11 @@ public final class TrafficClient implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    for (Connection connection : connections) {
-      connection.close();
-    }
+    connections.close();
+  }
+
+  private int countDueLoads(Arrival arrival) {
+    return (int) (arrival.hours() / newSales.schedule().intervalHours());
   }
 
   /** Loads commit in order, so a count identifies a snapshot. */
@@ -134,13 +163,5 @@ public final class TrafficClient implements AutoCloseable {
     newSales.loadFiles(url, startedLoadCount.getAndIncrement());
     acknowledgedLoadCount.incrementAndGet();
     return (System.nanoTime() - dueNanos) / 1e9;
-  }
-
-  private Connection takeConnection() {
-    try {
-      return connections.take();
-    } catch (InterruptedException e) {
-      throw Futures.restoreInterrupt(e);
-    }
   }
 }

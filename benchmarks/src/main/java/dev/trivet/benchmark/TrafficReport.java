@@ -36,11 +36,7 @@ final class TrafficReport {
     outcomes = results.outcomes();
     loadSeconds = results.loadSeconds();
     waits =
-        outcomes.stream()
-            .map(
-                outcome ->
-                    outcome.answer() == null ? Double.POSITIVE_INFINITY : outcome.waitSeconds())
-            .collect(toCollection(ArrayList::new));
+        outcomes.stream().map(Outcome::getCountedWaitSeconds).collect(toCollection(ArrayList::new));
   }
 
   TrafficPattern getPattern() {

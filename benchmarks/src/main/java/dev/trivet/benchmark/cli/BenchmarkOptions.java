@@ -222,7 +222,11 @@ final class BenchmarkOptions {
     List<Workload.Query> queries = selectQueries(workload);
     Dataset dataset = openDataset(workload);
     LoadBenchmark benchmark =
-        new LoadBenchmark(new NewSales(workload, dataset), queries, options, getOutput());
+        new LoadBenchmark(
+            new NewSales(workload, dataset, traffic.getSalesSchedule()),
+            queries,
+            options,
+            getOutput());
     runOnModifiedCluster(
         dataset,
         (clusterUrl, _) -> {

@@ -1,7 +1,9 @@
 package dev.trivet.benchmark.cli;
 
+import dev.trivet.benchmark.DashboardTraffic;
 import dev.trivet.benchmark.DirectoryWorkload;
 import dev.trivet.benchmark.LoadBenchmark;
+import dev.trivet.benchmark.NewSales;
 import dev.trivet.benchmark.TrafficPattern;
 import dev.trivet.benchmark.Workload.Query;
 import dev.trivet.columnar.SqlState;
@@ -17,6 +19,7 @@ import picocli.CommandLine.Option;
 final class TrafficOptions {
   private static final int MAX_HOUR_COUNT = 500;
   private static final int MAX_CONNECTION_COUNT = 290;
+  private static final int MAX_TILES_PER_HOUR = 100_000;
 
   @Option(
       names = "--rate",
@@ -44,6 +47,17 @@ final class TrafficOptions {
   @Nullable Path adHocDirectory;
 
   @Option(
+      names = "--tile-rate",
+      paramLabel = "N",
+      description = "Also send N dashboard tiles per projected hour, with the result cache on.")
+  @Nullable Double tilesPerHour;
+
+  @Option(
+      names = "--continuous-sales",
+      description = "Commit new sales every 30 projected seconds, in place of every 15 minutes.")
+  boolean hasContinuousSales;
+
+  @Option(
       names = "--connections",
       paramLabel = "N",
       description = "Connections, spread over the coordinators. Default: ${DEFAULT-VALUE}.")
@@ -63,15 +77,36 @@ final class TrafficOptions {
 
   LoadBenchmark.Options createOptions(
       double timeFactor, int warmupCount, int runCount, Map<String, String> settings) {
-    checkRange("--connections", connectionCount, MAX_CONNECTION_COUNT);
+    checkRange(
+        "--connections",
+        connectionCount,
+        MAX_CONNECTION_COUNT - (tilesPerHour == null ? 0 : LoadBenchmark.TILE_CONNECTION_COUNT));
     return new LoadBenchmark.Options(
         createPatterns(runCount),
         readAdHocQueries(),
+        createDashboards(),
         connectionCount,
         timeFactor,
         warmupCount,
         settings,
         chartFile);
+  }
+
+  NewSales.Schedule getSalesSchedule() {
+    return hasContinuousSales ? NewSales.Schedule.CONTINUOUS : NewSales.Schedule.BATCHED;
+  }
+
+  /** A second run would find the first one's tiles in the result cache. */
+  private @Nullable DashboardTraffic createDashboards() {
+    if (tilesPerHour == null) {
+      return null;
+    }
+    checkRange("--tile-rate", tilesPerHour, MAX_TILES_PER_HOUR);
+    if (burstSize != null || queriesPerHour.size() > 1) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE, "--tile-rate excludes --at-once and a list for --rate");
+    }
+    return new DashboardTraffic(tilesPerHour, seed);
   }
 
   /** The prefix keeps the names apart from those that select a file of workload/merges. */

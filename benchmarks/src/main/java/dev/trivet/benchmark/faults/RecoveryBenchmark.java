@@ -143,7 +143,7 @@ public final class RecoveryBenchmark {
     List<List<Arrival>> windows = new ArrayList<>();
     for (int start = 0; start < arrivalCount; start += ARRIVALS_PER_TRIAL) {
       double previousHours = start == 0 ? 0 : arrivals.get(start - 1).hours();
-      double originHours = previousHours - previousHours % NewSales.INTERVAL_HOURS;
+      double originHours = previousHours - previousHours % newSales.schedule().intervalHours();
       windows.add(
           arrivals.subList(start, start + ARRIVALS_PER_TRIAL).stream()
               .map(arrival -> new Arrival(arrival.hours() - originHours, arrival.query()))
