@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,7 +32,7 @@ final class CatalogEditor {
   private final CatalogState initialState;
   private final List<Precondition> preconditions = new ArrayList<>();
   private final List<Change.VerifyLabel> verifiedLabels = new ArrayList<>();
-  private final Set<Long> supersededTableIds = new HashSet<>();
+  private final RefreshEditor refreshes;
   private final long version;
   private final long entryId;
   private final Map<String, Table> tables;
@@ -62,6 +61,7 @@ final class CatalogEditor {
     objects = new ObjectEditor(state);
     tables = objects.tables();
     retention = new RetentionEditor(state.retention(), objects, clockMicros);
+    refreshes = new RefreshEditor(state, objects);
     replicaMaps = new HashMap<>(state.replicaMaps());
     runningLoads = new HashMap<>(state.runningLoads());
     loadHistory = new ArrayList<>(state.loadHistory());
@@ -113,7 +113,7 @@ final class CatalogEditor {
       case Change.CreateView create -> objects.createView(create.view(), create.replace());
       case Change.DropView drop -> objects.dropView(drop.name(), drop.cascade());
       case Change.SetMaterializedQuery set -> objects.setMaterializedQuery(set.query());
-      case Change.RefreshView refresh -> refreshView(refresh);
+      case Change.RefreshView refresh -> refreshes.refreshView(refresh);
       case Change.PutUser put -> objects.putUser(put.user(), put.replace());
       case Change.DropUser drop -> objects.dropUser(drop.name());
       case Change.EditObjects edit -> edit.edits().forEach(objects::applyEdit);
@@ -141,6 +141,7 @@ final class CatalogEditor {
     checkSkippedLoad();
     preconditions.forEach(precondition -> precondition.checkState(initialState));
     verifiedLabels.forEach(this::storeChecksum);
+    refreshes.finishEntry();
     SampleBudget.limitSamples(
         tables.values().stream().sorted(Comparator.comparingLong(Table::id)).toList(),
         Table::statistics,
@@ -296,28 +297,10 @@ final class CatalogEditor {
     return !table.loads().isEmpty() && !objects.database().isTemporary(table);
   }
 
-  /** The rows are derived, so a transaction that skips a labeled load may replace them. */
-  private void refreshView(Change.RefreshView change) {
-    Table view = getTable(tables, change.tableId());
-    if (Materialization.isSuperseded(change, view)) {
-      supersededTableIds.add(view.id());
-      return;
-    }
-    removeRows(Materialization.setRefresh(view, change.refresh()).withRowsVersion(version));
-  }
-
   private void truncateTable(Table table) {
     hasDeletedRows |= hasPermanentRows(table);
-    removeRows(table);
-  }
-
-  private void removeRows(Table table) {
     boolean hasRows = !table.loads().isEmpty();
-    putTable(
-        table
-            .withLoads(List.of(), table.statistics().scaleRows(0))
-            .withDeletionLoads(List.of())
-            .withRowsVersion(hasRows ? version : table.rowsVersion()));
+    putTable(LoadEdits.removeRows(table).withRowsVersion(hasRows ? version : table.rowsVersion()));
     retention.editHistory(table).recordRemoval(table, getTable(tables, table.id()));
   }
 
@@ -353,7 +336,7 @@ final class CatalogEditor {
 
   private void commitLoads(Change.CommitLoads commit) {
     long tableId = commit.records().getFirst().tableId();
-    if (supersededTableIds.contains(tableId)) {
+    if (refreshes.isSuperseded(tableId)) {
       commit.loads().forEach(load -> abortLoad(load.loadId()));
       return;
     }

@@ -49,6 +49,15 @@ public interface CatalogObjects {
     return findById(id, List.of(tables().values(), views().values()));
   }
 
+  /** Returns the internal tables that store states of {@code refresh}. */
+  default List<Table> listStateTables(Materialization.Refresh refresh) {
+    return refresh.states().stream()
+        .flatMap(state -> findRelation(state.tableId()).stream())
+        .filter(CatalogObject::isInternal)
+        .map(Table.class::cast)
+        .toList();
+  }
+
   /** Returns the view or the materialized view that {@code query} defines. */
   default StoredRelation getDefinedRelation(View query) {
     return findRelation(query.id()).orElseThrow();

@@ -44,6 +44,10 @@ final class LoadEdits {
             Stream.concat(table.deletionLoads().stream(), Stream.of(delete.load())).toList());
   }
 
+  static Table removeRows(Table table) {
+    return table.withLoads(List.of(), table.statistics().scaleRows(0)).withDeletionLoads(List.of());
+  }
+
   static StoredLoad moveReplicas(StoredLoad load, Change.MoveReplicas move) {
     return load.loadId() == move.loadId() && load.replicaMapId() == move.oldMapId()
         ? load.withReplicaMapId(move.replicas().id())

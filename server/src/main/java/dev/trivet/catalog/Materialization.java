@@ -1,5 +1,9 @@
 package dev.trivet.catalog;
 
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
 /**
  * What a materialized view has besides the {@link Table} that stores its rows.
  *
@@ -12,10 +16,51 @@ public record Materialization(View query, Refresh refresh) {
    *
    * @param snapshotVersion the catalog version that it read
    * @param hasUncommittedInput whether it also read changes of its own transaction
+   * @param states what the next refresh may start from
    */
   public record Refresh(
-      long id, boolean withData, long snapshotVersion, boolean hasUncommittedInput) {
-    static final Refresh NONE = new Refresh(ObjectIds.NONE, false, 0, false);
+      long id,
+      Method method,
+      long snapshotVersion,
+      boolean hasUncommittedInput,
+      List<State> states) {
+    static final Refresh NONE = new Refresh(ObjectIds.NONE, Method.NO_DATA, 0, false, List.of());
+
+    public Optional<State> findState(String fingerprint) {
+      return states.stream().filter(state -> state.fingerprint.equals(fingerprint)).findFirst();
+    }
+
+    Refresh mapWatermarks(Function<TableWatermark, Optional<TableWatermark>> mapper) {
+      return new Refresh(
+          id,
+          method,
+          snapshotVersion,
+          hasUncommittedInput,
+          states.stream().map(state -> state.mapWatermarks(mapper)).toList());
+    }
+  }
+
+  /** How a refresh has computed the rows. The names are part of the stored format. */
+  public enum Method {
+    NO_DATA,
+    FULL,
+    /** From stored states, into which it merged the appended rows. */
+    MERGE,
+    /** It kept the view's rows, and added new ones. */
+    APPEND
+  }
+
+  /**
+   * The rows of the plan with {@code fingerprint}, for its tables at {@code watermarks}.
+   *
+   * @param watermarks without those of tables that were read with rows that no version has
+   * @param tableId the view itself, or an internal table, which may have been dropped
+   */
+  public record State(String fingerprint, List<TableWatermark> watermarks, long tableId) {
+    private State mapWatermarks(Function<TableWatermark, Optional<TableWatermark>> mapper) {
+      return new State(
+          fingerprint, watermarks.stream().map(mapper).flatMap(Optional::stream).toList(), tableId);
+    }
   }
 
   public static Table setQuery(Table table, View query) {
@@ -26,23 +71,5 @@ public record Materialization(View query, Refresh refresh) {
 
   static Table setRefresh(Table table, Refresh refresh) {
     return table.withMaterialization(new Materialization(table.findQuery().orElseThrow(), refresh));
-  }
-
-  /**
-   * Returns whether a concurrent refresh of {@code view} has read all that {@code change} has, so
-   * that the latter serializes before it. Throws if each lacks some input of the other.
-   */
-  static boolean isSuperseded(Change.RefreshView change, Table view) {
-    Refresh refresh = change.refresh();
-    Refresh concurrent = view.getLastRefresh();
-    if (concurrent.id == change.previousRefreshId()) {
-      return false;
-    }
-    boolean isSuperseded = concurrent.snapshotVersion >= refresh.snapshotVersion;
-    if ((isSuperseded ? refresh : concurrent).hasUncommittedInput) {
-      throw CatalogEditor.createConflict(
-          "another transaction has refreshed materialized view \"%s\"", view.name());
-    }
-    return isSuperseded;
   }
 }

@@ -177,6 +177,9 @@ final class ObjectEditor implements CatalogObjects {
       }
       findRelation(view.id()).ifPresent(dependent -> dropRelation(dependent, true));
     }
+    if (relation instanceof Table view && view.materialization() != null) {
+      listStateTables(view.getLastRefresh()).forEach(table -> dropRelation(table, false));
+    }
     tables.remove(relation.getKey());
     views.remove(relation.getKey());
   }

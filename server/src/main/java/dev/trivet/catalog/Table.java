@@ -78,7 +78,8 @@ public record Table(
 
   /** Returns false for a materialized view that was created or last refreshed WITH NO DATA. */
   public boolean isPopulated() {
-    return materialization == null || materialization.refresh().withData();
+    return materialization == null
+        || materialization.refresh().method() != Materialization.Method.NO_DATA;
   }
 
   @Override

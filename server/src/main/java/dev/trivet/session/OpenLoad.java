@@ -108,6 +108,10 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
     }
   }
 
+  void abortLoad() {
+    transaction.abortLoad(load);
+  }
+
   private WriteSummary finishWrite() {
     writer.finish();
     return workerRows == null ? writer.getSummary() : workerRows.summary();

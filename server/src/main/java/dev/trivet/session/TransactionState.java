@@ -175,6 +175,16 @@ public final class TransactionState {
     }
   }
 
+  /** Discards the rows of the open load, all of which the current statement must have written. */
+  public void abortOpenLoad() {
+    if (open != null && open.openLoad != null) {
+      try (OpenLoad load = open.openLoad) {
+        open.openLoad = null;
+        load.abortLoad();
+      }
+    }
+  }
+
   public void setCharacteristic(Setting setting, @Nullable String value) {
     String previous = settings.getValue(setting);
     settings.setValue(setting, value, true);

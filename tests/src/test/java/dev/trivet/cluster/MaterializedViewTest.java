@@ -10,6 +10,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,10 +33,14 @@ class MaterializedViewTest extends LoadFixture {
           "SELECT name, rank() OVER (ORDER BY total) AS position FROM dim JOIN (SELECT k, sum(v) AS total FROM fact GROUP BY k) t USING (k)",
           "SELECT k FROM dim WHERE NOT EXISTS (SELECT FROM fact WHERE fact.k = dim.k AND v > 90)",
           "SELECT (SELECT sum(100 / (k + 1)) FROM fact) AS a, (SELECT max(weight) FROM dim) AS b",
-          "SELECT sum(total) AS total, count(*) AS n FROM m0");
+          "SELECT sum(total) AS total, count(*) AS n FROM m0",
+          "SELECT name, sum(product) AS total FROM m6 GROUP BY name",
+          "SELECT k, stddev(v) AS spread, sum(v / 3) AS thirds, bool_or(v > 9) AS has_large, avg(day::timestamp - timestamp '2025-01-01') AS age FROM fact GROUP BY k",
+          "SELECT name, total FROM dim JOIN (SELECT k - 1 AS k, sum(100 / k) AS total FROM fact GROUP BY k) t USING (k)");
 
   private final Random random = new Random(SEED);
   private final Map<Integer, List<String>> expectedRows = new HashMap<>();
+  private final Set<String> usedMethods = new TreeSet<>();
   private int nextId;
   private int addedColumnCount;
 
@@ -45,7 +51,7 @@ class MaterializedViewTest extends LoadFixture {
       createTables(client);
       for (int index = 0; index < QUERIES.size(); index++) {
         client.execute("CREATE MATERIALIZED VIEW m%d AS %s".formatted(index, QUERIES.get(index)));
-        expectedRows.put(index, client.selectRows(QUERIES.get(index)));
+        expectedRows.put(index, selectWithoutReuse(client, QUERIES.get(index)));
       }
       runSteps(client);
       client.execute("BEGIN; DELETE FROM fact; REFRESH MATERIALIZED VIEW m0");
@@ -66,8 +72,21 @@ class MaterializedViewTest extends LoadFixture {
     }
     waitForExactlyTwoCopies();
     try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
-      assertThat(snapshot.getTables()).isEmpty();
+      assertThat(snapshot.getTables()).noneMatch(table -> table.name().startsWith("view_state"));
     }
+    assertThat(usedMethods)
+        .contains(
+            "m0|merge",
+            "m1|merge",
+            "m2|merge",
+            "m3|merge",
+            "m4|merge",
+            "m5|merge",
+            "m6|append",
+            "m7|merge",
+            "m8|merge",
+            "m12|merge",
+            "m13|merge");
   }
 
   @Test
@@ -90,6 +109,7 @@ class MaterializedViewTest extends LoadFixture {
     startCluster(InProcessOptions.ofWorkers(2));
     try (SqlClient first = openSession();
         SqlClient second = openSession()) {
+      first.execute("ALTER SYSTEM SET trivet.retention = '1h'");
       first.execute("CREATE TABLE t (id int); CREATE TABLE u (id int)");
       first.execute("CREATE MATERIALIZED VIEW m AS SELECT count(*) FROM t");
       first.execute("BEGIN; INSERT INTO t VALUES (1); REFRESH MATERIALIZED VIEW m");
@@ -106,6 +126,24 @@ class MaterializedViewTest extends LoadFixture {
         client.assertRows("TABLE m", "4");
       }
 
+      for (int count = 5; count <= 6; count++) {
+        first.execute("BEGIN; INSERT INTO t VALUES (6); REFRESH MATERIALIZED VIEW m; COMMIT");
+        first.assertRows(
+            "SELECT count, refresh_method FROM m, system.tables WHERE table_name = 'm'",
+            count + "|merge");
+      }
+      first.execute("CREATE MATERIALIZED VIEW noise AS SELECT sum(random()) FROM t");
+      List<String> noise = first.selectRows("TABLE noise");
+      first.execute("REFRESH MATERIALIZED VIEW noise");
+      assertThat(first.selectRows("TABLE noise")).isNotEqualTo(noise);
+
+      first.assertError(
+          "CREATE MATERIALIZED VIEW past AS SELECT * FROM t FOR SYSTEM_TIME AS OF now() WITH NO DATA",
+          "0A000");
+      first.execute("DROP MATERIALIZED VIEW noise");
+      first.assertError("UNDROP TABLE noise", "42P01");
+      first.assertError("SELECT * FROM m FOR SYSTEM_TIME AS OF now()", "42809");
+
       first.execute("BEGIN; DROP TABLE u CASCADE");
       second.execute("CREATE MATERIALIZED VIEW pair AS SELECT * FROM t NATURAL JOIN u");
       first.assertError("COMMIT", "40001");
@@ -119,12 +157,12 @@ class MaterializedViewTest extends LoadFixture {
   }
 
   private boolean appendAndRefresh(int writer) {
-    try (SqlClient client = new SqlClient(cluster.connect("coordinator-" + writer))) {
+    try (SqlClient client = openSession("coordinator-" + writer)) {
       for (int id = 1; id <= STEP_COUNT / 2; id++) {
         String expected = id + "|" + id * (id + 1) / 2;
         client.execute("INSERT INTO t VALUES (%d, %d)".formatted(writer, id));
         client.execute("REFRESH MATERIALIZED VIEW totals");
-        client.execute("REFRESH MATERIALIZED VIEW copied");
+        refreshUntilCommitted(client, "copied");
         client.assertRows("SELECT count, sum FROM totals WHERE writer = " + writer, expected);
         client.assertRows(
             "SELECT count(*), sum(id) FROM copied WHERE writer = " + writer, expected);
@@ -133,6 +171,22 @@ class MaterializedViewTest extends LoadFixture {
     } catch (SQLException error) {
       throw new AssertionError(error);
     }
+  }
+
+  private static void refreshUntilCommitted(SqlClient client, String viewName) {
+    try {
+      client.execute("REFRESH MATERIALIZED VIEW " + viewName);
+    } catch (SQLException error) {
+      assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo("40001");
+      refreshUntilCommitted(client, viewName);
+    }
+  }
+
+  private static List<String> selectWithoutReuse(SqlClient client, String sql) throws SQLException {
+    client.execute("SET trivet.result_cache = off");
+    List<String> rows = client.selectRows(sql);
+    client.execute("SET trivet.result_cache = on");
+    return rows;
   }
 
   private void createTables(SqlClient client) throws SQLException {
@@ -167,7 +221,12 @@ class MaterializedViewTest extends LoadFixture {
   private void refreshView(SqlClient client, int index) throws SQLException {
     assertView(client, index);
     client.execute("REFRESH MATERIALIZED VIEW CONCURRENTLY m" + index);
-    expectedRows.put(index, client.selectRows(QUERIES.get(index)));
+    usedMethods.addAll(
+        client.selectRows(
+            "SELECT table_name, refresh_method FROM system.tables WHERE table_name = 'm"
+                + index
+                + "'"));
+    expectedRows.put(index, selectWithoutReuse(client, QUERIES.get(index)));
     assertView(client, index);
   }
 
@@ -214,6 +273,12 @@ class MaterializedViewTest extends LoadFixture {
   }
 
   private SqlClient openSession() throws SQLException {
-    return new SqlClient(cluster.connect());
+    return openSession(COORDINATOR);
+  }
+
+  private SqlClient openSession(String coordinatorId) throws SQLException {
+    SqlClient client = new SqlClient(cluster.connect(coordinatorId));
+    client.execute("SET trivet.result_cache = on");
+    return client;
   }
 }

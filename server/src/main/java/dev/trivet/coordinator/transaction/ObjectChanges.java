@@ -1,7 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.Change;
-import dev.trivet.catalog.Materialization;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.RelationKeys;
@@ -65,9 +64,9 @@ public final class ObjectChanges {
   }
 
   /** Conflicts as a truncation does. The caller then loads the new rows. */
-  public void refreshView(Table view, Materialization.Refresh refresh) {
-    readSet.requireRows(view.id());
-    transaction.stageChange(new Change.RefreshView(view.id(), view.getLastRefresh().id(), refresh));
+  public void refreshView(Change.RefreshView change) {
+    readSet.requireRows(change.tableId());
+    transaction.stageChange(change);
   }
 
   public void renameView(View view, long schemaId, String newName) {

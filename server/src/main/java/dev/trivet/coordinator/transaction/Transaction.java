@@ -71,6 +71,11 @@ public final class Transaction implements AutoCloseable {
     return openSnapshot(readSet::beginStatement);
   }
 
+  /** Returns a snapshot that also has the current statement's writes, and begins no statement. */
+  public CatalogSnapshot openStagedSnapshot() {
+    return openSnapshot(_ -> {});
+  }
+
   private CatalogSnapshot openSnapshot(Consumer<CatalogState> onCommittedState) {
     checkOpen();
     if (repeatableRead && firstSnapshot == null) {
@@ -283,7 +288,7 @@ public final class Transaction implements AutoCloseable {
         .forEach(this::abortLoad);
   }
 
-  void abortLoad(Load load) {
+  public void abortLoad(Load load) {
     loads.remove(load);
     transactions.abortLoads(List.of(load.getRecord().loadId()));
   }

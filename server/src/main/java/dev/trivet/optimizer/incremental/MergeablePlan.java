@@ -66,6 +66,11 @@ public final class MergeablePlan {
     return node;
   }
 
+  /** Returns whether the state is just the rows of {@link #getNode}. */
+  public boolean keepsAllRows() {
+    return form instanceof StateForm.AllRows;
+  }
+
   /** Returns the plan of the whole state. Every other state matches its outputs by position. */
   public PlanNode getStatePlan() {
     return statePlan;

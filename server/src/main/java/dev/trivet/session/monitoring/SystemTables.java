@@ -294,8 +294,16 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         load -> snapshot.getPlacement().isPlaced(load, snapshot.getState().getReplicaMap(load));
     TableLayout layout = table.layout();
     List<String> names = table.getColumnNames();
-    return new CatalogRow()
-        .setValue("table_name", table.name())
+    CatalogRow row = new CatalogRow();
+    if (table.materialization() != null) {
+      row.setValue("refresh_method", formatName(table.getLastRefresh().method()))
+          .setValue(
+              "state_bytes",
+              snapshot.getState().listStateTables(table.getLastRefresh()).stream()
+                  .mapToLong(Table::getStoredBytes)
+                  .sum());
+    }
+    return row.setValue("table_name", table.name())
         .setValue("schema_name", getSchemaName(table))
         .setValue("distribution", formatName(layout.distribution()))
         .setValue(

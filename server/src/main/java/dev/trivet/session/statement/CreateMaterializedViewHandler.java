@@ -35,7 +35,7 @@ record CreateMaterializedViewHandler(Statement.CreateMaterializedView create, lo
     return Result.ofTag(
         view == null || !create.withData()
             ? TAG
-            : "SELECT " + new ViewRefresh(context, record, transaction, view).replaceRows());
+            : "SELECT " + new ViewRefresh(context, record, transaction, view).refreshRows());
   }
 
   /** Returns nothing if IF NOT EXISTS applies. */

@@ -22,7 +22,7 @@ record RefreshViewHandler(Statement.RefreshView refresh) implements StatementHan
     checkOptions(view);
     ViewRefresh steps = new ViewRefresh(context, record, transaction, view);
     if (refresh.withData()) {
-      steps.replaceRows();
+      steps.refreshRows();
     } else {
       steps.removeRows();
     }

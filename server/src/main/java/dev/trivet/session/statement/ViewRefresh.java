@@ -1,43 +1,244 @@
 package dev.trivet.session.statement;
 
-import dev.trivet.catalog.Materialization;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Materialization.Method;
+import dev.trivet.catalog.Materialization.Refresh;
+import dev.trivet.catalog.Materialization.State;
 import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableWatermark;
+import dev.trivet.columnar.Retry;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.optimizer.incremental.AppendedRows;
+import dev.trivet.optimizer.incremental.MergeablePlan;
+import dev.trivet.optimizer.incremental.PlanFingerprint;
+import dev.trivet.optimizer.incremental.StoredState;
+import dev.trivet.optimizer.rewrite.Rewriter;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.Plans;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
+import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.sql.binder.BoundQuery;
+import dev.trivet.sql.planner.PlanProperties;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
-/** Replaces the rows of a materialized view. */
-record ViewRefresh(
-    StatementContext context, QueryRecord record, Transaction transaction, Table view) {
-  /** Returns the new row count. */
-  long replaceRows() {
-    StatementContext ownerContext = context.withOwnerOf(view);
-    BoundQuery query = ownerContext.createBinder().bindRefresh(view);
-    stageRefresh(true);
+/**
+ * Brings the rows of a materialized view to the statement's snapshot, in the cheapest way that
+ * gives exactly the rows of its query.
+ */
+final class ViewRefresh {
+  private final StatementContext context;
+  private final QueryRecord record;
+  private final Transaction transaction;
+  private final Table view;
+  private final List<State> states = new ArrayList<>();
+  private final List<Long> newStateTableIds = new ArrayList<>();
+  private long previousRefreshId;
+  private Method method = Method.FULL;
+
+  ViewRefresh(StatementContext context, QueryRecord record, Transaction transaction, Table view) {
+    this.context = context.withOwnerOf(view);
+    this.record = record;
+    this.transaction = transaction;
+    this.view = view;
+    previousRefreshId = view.getLastRefresh().id();
+  }
+
+  /** Returns the count of rows written to the view. */
+  long refreshRows() {
+    BoundQuery query = context.createBinder().bindRefresh(view);
+    transaction.recordReads(query.relationIds(), context.getSnapshot());
+    if (context.getSession().settings().isOn(SettingDefinitions.RESULT_CACHE)
+        && !context.hasUnversionedRead()) {
+      try {
+        return refreshFromStates(query);
+      } catch (TrivetException error) {
+        // A state may evaluate rows that the result omits.
+        if (!Retry.WITH_GUARDS.appliesTo(error)) {
+          throw error;
+        }
+        discardStates();
+      }
+    }
+    return loadView(query, context.getSnapshot().getState());
+  }
+
+  void removeRows() {
+    method = Method.NO_DATA;
+    stageRefresh();
+  }
+
+  private long refreshFromStates(BoundQuery query) {
+    CatalogSnapshot snapshot = context.getSnapshot();
+    PlanNode plan = Rewriter.normalize(query.root(), query.resultColumns());
+    String fingerprint = "rows " + PlanFingerprint.compute(plan, query.resultColumns());
+    List<TableWatermark> watermarks = AppendedRows.listWatermarks(plan, snapshot);
+    Optional<List<TableWatermark>> oldWatermarks =
+        view.getLastRefresh().findState(fingerprint).map(State::watermarks);
+    if (oldWatermarks.equals(Optional.of(watermarks))) {
+      return 0;
+    }
+    if (Plans.findNodes(plan, PlanNode.class).stream()
+        .allMatch(PlanProperties::isOperatorRepeatable)) {
+      states.add(new State(fingerprint, watermarks, view.id()));
+    }
+    List<MergeablePlan> subplans =
+        MergeablePlan.findAll(
+            plan,
+            query.allocator(),
+            snapshot,
+            subplan ->
+                isAppendable(subplan, plan)
+                    || StoredState.isWorthStoring(subplan, query.allocator(), snapshot));
+    if (subplans.isEmpty()) {
+      return loadView(query, snapshot.getState());
+    }
+    if (!isAppendable(subplans.getFirst(), plan)) {
+      return loadFromStates(query, plan, subplans);
+    }
+    return oldWatermarks
+        .flatMap(old -> subplans.getFirst().planDelta(old, snapshot))
+        .map(delta -> appendRows(query, plan, delta))
+        .orElseGet(() -> loadView(query, snapshot.getState()));
+  }
+
+  private static boolean isAppendable(MergeablePlan subplan, PlanNode plan) {
+    return subplan.keepsAllRows() && subplan.getNode().equals(plan);
+  }
+
+  private long appendRows(BoundQuery query, PlanNode plan, MergeablePlan.Delta delta) {
+    method = Method.APPEND;
+    PlanNode rows = delta.statePlan();
+    List<Column> columns =
+        query.resultColumns().stream()
+            .map(plan.outputs()::indexOf)
+            .map(rows.outputs()::get)
+            .toList();
+    return loadView(replacePlan(query, rows, columns), delta.snapshot().getState());
+  }
+
+  private long loadFromStates(BoundQuery query, PlanNode plan, List<MergeablePlan> subplans) {
+    List<Long> tableIds = subplans.stream().map(subplan -> storeState(query, subplan)).toList();
+    CatalogSnapshot snapshot = context.getSnapshot();
+    CatalogState state;
+    try (CatalogSnapshot staged = transaction.openStagedSnapshot()) {
+      if (staged.getPlacement().epoch() != snapshot.getPlacement().epoch()) {
+        // The new loads may have buckets or workers that the statement's snapshot lacks.
+        method = Method.FULL;
+        return loadView(query, snapshot.getState());
+      }
+      List<Table> tables = newStateTableIds.stream().map(staged::getTable).toList();
+      state =
+          snapshot
+              .getState()
+              .replaceTables(
+                  tables,
+                  tables.stream()
+                      .flatMap(Table::streamStoredLoads)
+                      .map(staged.getState()::getReplicaMap)
+                      .toList());
+    }
+    Map<MergeablePlan, PlanNode> scans = new HashMap<>();
+    for (MergeablePlan subplan : subplans) {
+      Table table = (Table) state.findRelation(tableIds.get(scans.size())).orElseThrow();
+      scans.put(subplan, StoredState.createScan(subplan, table, view));
+    }
+    return loadView(
+        replacePlan(query, MergeablePlan.replaceNodes(plan, scans), query.resultColumns()), state);
+  }
+
+  /** Returns the id of a table with the state of {@code subplan} in the statement's snapshot. */
+  private long storeState(BoundQuery query, MergeablePlan subplan) {
+    CatalogSnapshot snapshot = context.getSnapshot();
+    String fingerprint = StoredState.computeFingerprint(subplan);
+    List<TableWatermark> watermarks = AppendedRows.listWatermarks(subplan.getNode(), snapshot);
+    Optional<StoredState> old = StoredState.findState(view, fingerprint, snapshot);
+    Table table =
+        old.filter(stored -> stored.watermarks().equals(watermarks))
+            .map(StoredState::table)
+            .orElse(null);
+    if (table != null) {
+      method = Method.MERGE;
+    } else {
+      MergeablePlan.Delta source =
+          old.flatMap(stored -> stored.planCurrentState(subplan, snapshot)).orElse(null);
+      if (source == null) {
+        source = new MergeablePlan.Delta(subplan.getStatePlan(), snapshot);
+      } else {
+        method = Method.MERGE;
+      }
+      table =
+          transaction.createTable(
+              "view_state_" + ObjectIds.createId(),
+              StoredState.createLayout(subplan),
+              ObjectProperties.INTERNAL);
+      newStateTableIds.add(table.id());
+      loadRows(
+          table,
+          replacePlan(query, source.statePlan(), source.statePlan().outputs()),
+          source.snapshot().getState());
+    }
+    states.add(new State(fingerprint, watermarks, table.id()));
+    return table.id();
+  }
+
+  private void discardStates() {
+    context.getSession().transaction().abortOpenLoad();
+    states.clear();
+    method = Method.FULL;
+    // Otherwise the next refresh drops them as the states of the staged one.
+    if (previousRefreshId == view.getLastRefresh().id()) {
+      newStateTableIds.forEach(tableId -> transaction.dropTable(tableId, false));
+    }
+  }
+
+  private long loadView(BoundQuery query, CatalogState state) {
+    stageRefresh();
+    return loadRows(view, query, state);
+  }
+
+  private long loadRows(Table table, BoundQuery query, CatalogState state) {
     long rowCount =
-        new LoadCommands(ownerContext, record)
-            .loadQuery(transaction, view, query, UnaryOperator.identity());
+        new LoadCommands(context.withState(state), record)
+            .loadQuery(transaction, table, query, UnaryOperator.identity());
     context.getSession().transaction().finishOpenLoad();
     return rowCount;
   }
 
-  void removeRows() {
-    stageRefresh(false);
-  }
-
-  private void stageRefresh(boolean withData) {
+  private void stageRefresh() {
     long snapshotVersion = transaction.getCommittedState().version();
+    Refresh refresh =
+        new Refresh(
+            ObjectIds.createId(),
+            method,
+            snapshotVersion,
+            context.getSnapshot().getState().version() > snapshotVersion,
+            List.copyOf(states));
     transaction
         .getObjectChanges()
-        .refreshView(
-            view,
-            new Materialization.Refresh(
-                ObjectIds.createId(),
-                withData,
-                snapshotVersion,
-                context.getSnapshot().getState().version() > snapshotVersion));
+        .refreshView(new Change.RefreshView(view.id(), previousRefreshId, refresh));
+    previousRefreshId = refresh.id();
+  }
+
+  private static BoundQuery replacePlan(BoundQuery query, PlanNode root, List<Column> columns) {
+    return new BoundQuery(
+        root,
+        columns,
+        columns.stream().map(Column::type).toList(),
+        columns.stream().map(Column::name).toList(),
+        query.allocator(),
+        query.relationIds(),
+        null);
   }
 }

@@ -1,0 +1,115 @@
+package dev.trivet.catalog;
+
+import dev.trivet.catalog.Materialization.Method;
+import dev.trivet.catalog.Materialization.Refresh;
+import dev.trivet.storage.table.StoredLoad;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The refreshes of materialized views in one entry of {@link CatalogEditor}. */
+final class RefreshEditor {
+  private final CatalogState initialState;
+  private final ObjectEditor objects;
+  private final long version;
+  private final Set<Long> supersededViewIds = new HashSet<>();
+
+  /** By view id, the loads that each table had when the entry refreshed that view. */
+  private final Map<Long, Map<Long, List<StoredLoad>>> inputLoads = new HashMap<>();
+
+  RefreshEditor(CatalogState initialState, ObjectEditor objects) {
+    this.initialState = initialState;
+    this.objects = objects;
+    version = initialState.version() + 1;
+  }
+
+  /** Returns whether the entry's loads into {@code tableId} must be aborted. */
+  boolean isSuperseded(long tableId) {
+    return supersededViewIds.contains(tableId);
+  }
+
+  void refreshView(Change.RefreshView change) {
+    Table view = CatalogEditor.getTable(objects.tables(), change.tableId());
+    Refresh refresh = change.refresh();
+    if (view.getLastRefresh().id() != change.previousRefreshId()
+        && precedesLastRefresh(refresh, view)) {
+      supersededViewIds.add(view.id());
+      dropStateTables(refresh, view.getLastRefresh());
+      return;
+    }
+    supersededViewIds.remove(view.id());
+    dropStateTables(view.getLastRefresh(), refresh);
+    putView(
+        refresh.method() == Method.APPEND
+            ? view
+            : LoadEdits.removeRows(view).withRowsVersion(version),
+        refresh);
+    inputLoads.put(
+        view.id(),
+        objects.tables().values().stream().collect(Collectors.toMap(Table::id, Table::loads)));
+  }
+
+  /** Gives the watermarks of uncommitted rows their version, which only the entry knows. */
+  void finishEntry() {
+    inputLoads.forEach(
+        (viewId, loads) -> {
+          if (objects.findRelation(viewId).orElse(null) instanceof Table view) {
+            Refresh refresh = view.getLastRefresh();
+            putView(
+                view,
+                refresh.mapWatermarks(
+                    read -> resolveWatermark(read, refresh.snapshotVersion(), loads)));
+          }
+        });
+  }
+
+  /**
+   * Returns nothing if a concurrent or a later change has given the table other rows than {@code
+   * read}.
+   */
+  private Optional<TableWatermark> resolveWatermark(
+      TableWatermark read, long snapshotVersion, Map<Long, List<StoredLoad>> loads) {
+    if (read.rowsVersion() <= snapshotVersion) {
+      return Optional.of(read);
+    }
+    boolean hasConcurrentChange =
+        initialState.findRelation(read.tableId()).orElse(null) instanceof Table initial
+            && initial.rowsVersion() > snapshotVersion;
+    return !hasConcurrentChange
+            && objects.findRelation(read.tableId()).orElse(null) instanceof Table table
+            && table.loads().equals(loads.get(table.id()))
+        ? Optional.of(
+            new TableWatermark(table.id(), version, read.alterationCount(), read.rowCount()))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns whether the last refresh of {@code view}, which is concurrent, has read all that {@code
+   * refresh} has. Throws if neither can replace the other.
+   */
+  private static boolean precedesLastRefresh(Refresh refresh, Table view) {
+    Refresh concurrent = view.getLastRefresh();
+    boolean precedes = refresh.snapshotVersion() <= concurrent.snapshotVersion();
+    if (precedes
+        ? refresh.hasUncommittedInput()
+        : concurrent.hasUncommittedInput() || refresh.method() == Method.APPEND) {
+      throw CatalogEditor.createConflict(
+          "another transaction has refreshed materialized view \"%s\"", view.name());
+    }
+    return precedes;
+  }
+
+  private void dropStateTables(Refresh discarded, Refresh kept) {
+    objects.listStateTables(discarded).stream()
+        .filter(table -> kept.states().stream().noneMatch(state -> state.tableId() == table.id()))
+        .forEach(table -> objects.dropRelation(table, false));
+  }
+
+  private void putView(Table view, Refresh refresh) {
+    objects.tables().put(view.getKey(), Materialization.setRefresh(view, refresh));
+  }
+}
