@@ -167,10 +167,7 @@ final class AdmissionTable {
               credits.addService(
                   first.getUserId(),
                   newSeconds - nowSeconds,
-                  streamEntries()
-                      .collect(
-                          toMap(
-                              Entry::getUserId, entry -> entry.demand.user().weight(), Math::max)));
+                  streamEntries().map(entry -> entry.demand).toList());
             });
     streamRunningEntries().forEach(entry -> entry.runningSeconds += newSeconds - nowSeconds);
     nowSeconds = newSeconds;
