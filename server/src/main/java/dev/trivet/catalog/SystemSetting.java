@@ -6,7 +6,11 @@ import java.util.stream.Stream;
 
 /** The settings of the whole cluster, which ALTER SYSTEM stores in the {@link Database}. */
 public enum SystemSetting {
-  RETENTION("trivet.retention", Unit.MILLISECONDS, Duration.ofDays(1).toMillis());
+  RETENTION("trivet.retention", Unit.MILLISECONDS, Duration.ofDays(1).toMillis()),
+  HISTORY_RETENTION(
+      "trivet.query_history_retention", Unit.MILLISECONDS, Duration.ofDays(30).toMillis()),
+  HISTORY_MAX_BYTES("trivet.query_history_max_bytes", Unit.BYTES, 1L << 30),
+  HISTORY_PLAN_THRESHOLD("trivet.query_history_plan_threshold", Unit.MILLISECONDS, 1000);
 
   /** What a value counts. */
   public enum Unit {

@@ -6,8 +6,10 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
+import dev.trivet.io.network.Transport;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.session.monitoring.HistoryService;
+import dev.trivet.storage.table.StorageMessages;
 import dev.trivet.storage.table.StoredColumns;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -91,6 +93,48 @@ class QueryHistoryFaultTest extends ClusterFixture {
     cluster.startNode("worker-0");
     cluster.waitUntilReady();
     assertHistoryIsComplete();
+  }
+
+  @Test
+  void dropsTheOldestRowsBySizeAndByAge() throws Exception {
+    startCluster(1, 2);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.assertRows("SHOW trivet.query_history_retention", "30d");
+      client.execute("ALTER SYSTEM RESET trivet.retention");
+      client.execute("ALTER SYSTEM SET trivet.query_history_max_bytes = '20kB'");
+      runMarker(client);
+      assertHistoryIsComplete();
+      List<String> texts;
+      do {
+        runMarker(client);
+        texts = client.selectRows(MARKERS + " ORDER BY query_id");
+      } while (texts.contains(expectedTexts.getFirst()));
+      assertThat(listHistoryTables()).hasSizeGreaterThan(1);
+      assertThat(expectedTexts).containsSequence(texts);
+      assertThat(texts).hasSizeGreaterThan(expectedTexts.size() / 2);
+
+      client.execute("ALTER SYSTEM RESET trivet.query_history_max_bytes");
+      client.execute("ALTER SYSTEM SET trivet.query_history_retention = '1ms'");
+      List<Long> oldIds = listHistoryTables().stream().map(Table::id).toList();
+      InProcessCluster.waitUntil(
+          "the old tables are dropped",
+          () ->
+              client.selectRows(MARKERS).isEmpty()
+                  && listHistoryTables().stream().map(Table::id).noneMatch(oldIds::contains));
+
+      client.execute("ALTER SYSTEM SET trivet.query_history_retention = 0");
+      client.assertRows("TABLE system.query_history");
+      Transport transport = cluster.getNode("coordinator-0").getTransport();
+      InProcessCluster.waitUntil(
+          "no worker stores a load",
+          () ->
+              Futures.awaitAll(
+                      transport
+                          .callAll(cluster.getWorkerIds(), new StorageMessages.ListInventory())
+                          .values())
+                  .stream()
+                  .allMatch(inventory -> inventory.loads().isEmpty()));
+    }
   }
 
   private void runMarker(String coordinatorId) throws SQLException {

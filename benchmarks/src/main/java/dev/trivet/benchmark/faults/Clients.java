@@ -132,11 +132,24 @@ final class Clients {
   }
 
   void dropTables() {
+    runFinalStatements(dropStatements);
+  }
+
+  /** Ends both retention times, after which the cluster must delete every file. */
+  void discardRetainedData() {
+    runFinalStatements(
+        List.of(
+            "ALTER SYSTEM SET trivet.retention = 0",
+            "ALTER SYSTEM SET trivet.query_history_retention = 0",
+            "TABLE system.query_history"));
+  }
+
+  private void runFinalStatements(List<String> statements) {
     try (ClientSession session = openSession("final", 0)) {
-      for (String drop : dropStatements) {
-        Event.Call call = session.runRequest(connection -> Jdbc.execute(connection, drop));
+      for (String sql : statements) {
+        Event.Call call = session.runRequest(connection -> Jdbc.execute(connection, sql));
         if (call.error() != null) {
-          history.addEvent(new Event.Residue(Promise.AVAILABILITY, "DROP TABLE failed: " + call));
+          history.addEvent(new Event.Residue(Promise.AVAILABILITY, sql + " failed: " + call));
         }
       }
     }

@@ -81,6 +81,7 @@ public record FaultRun(long seed, Path historyFile) {
       if (isRecovered) {
         inspector.awaitTwoCopies();
         clients.dropTables();
+        clients.discardRetainedData();
         inspector.awaitRelease();
       }
     }

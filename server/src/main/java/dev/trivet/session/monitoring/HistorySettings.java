@@ -1,6 +1,7 @@
 package dev.trivet.session.monitoring;
 
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.SystemSetting;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,9 @@ import java.time.Duration;
  */
 record HistorySettings(Duration retention, long maxBytes, Duration planThreshold) {
   static HistorySettings of(CatalogState state) {
-    return new HistorySettings(Duration.ofDays(30), 1L << 30, Duration.ofSeconds(1));
+    return new HistorySettings(
+        Duration.ofMillis(SystemSetting.HISTORY_RETENTION.getValue(state)),
+        SystemSetting.HISTORY_MAX_BYTES.getValue(state),
+        Duration.ofMillis(SystemSetting.HISTORY_PLAN_THRESHOLD.getValue(state)));
   }
 }

@@ -23,6 +23,7 @@ record AlterSystemHandler(Statement.AlterSystem alter) implements StatementHandl
 
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
+    record.markAudited();
     context.getAccess().checkSuperuser(TAG);
     SystemSetting setting =
         SystemSetting.findSetting(alter.name()).orElseThrow(this::createNameError);
