@@ -23,7 +23,6 @@ final class ScenarioInjector implements AutoCloseable {
   private static final int RATE_DIVISOR = 4;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration TIMEOUT = Duration.ofHours(1);
-  private static final String IS_PLACED = "SELECT sum(moving_load_count) = 0 FROM system.tables";
 
   private final LocalCluster cluster;
   private final Connection connection;
@@ -93,7 +92,7 @@ final class ScenarioInjector implements AutoCloseable {
   void awaitTwoCopies() throws SQLException {
     waitUntilLostWorkers(
         scenario == Scenario.EMPTY_WORKER ? "bool_and(state = 'ready')" : "sum(bucket_count) = 0");
-    waitUntilTrue(IS_PLACED);
+    waitUntilTrue("SELECT sum(under_replicated_load_count) = 0 FROM system.tables");
   }
 
   @Override
@@ -102,7 +101,7 @@ final class ScenarioInjector implements AutoCloseable {
       remedy.heal();
     }
     waitUntilLostWorkers("bool_and(state = 'ready' AND bucket_count > 0)");
-    waitUntilTrue(IS_PLACED);
+    waitUntilTrue("SELECT sum(moving_load_count) = 0 FROM system.tables");
     waitUntilTrue("SELECT NOT bool_or(is_degraded) FROM system.nodes");
   }
 

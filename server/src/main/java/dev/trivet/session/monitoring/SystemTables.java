@@ -1,5 +1,7 @@
 package dev.trivet.session.monitoring;
 
+import dev.trivet.storage.table.ReplicaMap;
+
 import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
@@ -292,6 +294,14 @@ public record SystemTables(StatementContext context) implements CatalogSource {
     CatalogSnapshot snapshot = getSnapshot();
     Predicate<StoredLoad> isPlaced =
         load -> snapshot.getPlacement().isPlaced(load, snapshot.getState().getReplicaMap(load));
+    Set<String> upIds =
+        context.getSession().getServices().membership().getUpWorkers().stream().map(WorkerStatus::getNodeId).collect(Collectors.toSet());
+    Predicate<StoredLoad> lacksCopy =
+        load -> {
+          ReplicaMap map = snapshot.getState().getReplicaMap(load);
+          return !upIds.containsAll(map.nodeIds())
+              && !load.buckets().stream().mapToObj(map::getReplicas).allMatch(upIds::containsAll);
+        };
     TableLayout layout = table.layout();
     List<String> names = table.getColumnNames();
     CatalogRow row = new CatalogRow();
@@ -315,6 +325,7 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("row_count", table.getRowCount())
         .setValue("load_count", table.loads().size())
         .setValue("moving_load_count", table.streamStoredLoads().filter(isPlaced.negate()).count())
+        .setValue("under_replicated_load_count", table.streamStoredLoads().filter(lacksCopy).count())
         .setValue("stored_bytes", table.getStoredBytes());
   }
 
