@@ -180,7 +180,10 @@ class DegradedWorkerTest extends ClusterFixture {
       assertThat(copy.endCopy()).isEqualTo(1_000_000);
       assertThat(join.join()).containsExactly(JOIN_RESULT);
       client.assertRows("SELECT count(*), sum(id) FROM numbers", "1000000|499999500000");
-      client.assertRows("SELECT table_name, under_replicated_load_count FROM system.tables ORDER BY 1", "numbers|0", "source|1");
+      client.assertRows(
+          "SELECT table_name, under_replicated_load_count FROM system.tables ORDER BY 1",
+          "numbers|0",
+          "source|1");
     }
   }
 

@@ -23,6 +23,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 
 /** Copies sections chunk for chunk from other workers, for substitution, catch-up and repair. */
 public final class SectionCopier {
@@ -31,6 +34,9 @@ public final class SectionCopier {
 
   /** One request is transferred while the source's disk serves the next. */
   private static final int FETCHED_REQUEST_COUNT = 4;
+
+  /** The leader runs several smaller copies at once. */
+  private static final long MIN_SPLIT_BYTES = 1 << 20;
 
   private record CopiedSection(RemoteSection remote, long bytes) {}
 
@@ -79,11 +85,43 @@ public final class SectionCopier {
   }
 
   private void writeFiles(long loadId, List<SectionSource> sources, boolean isRewrite) {
+    List<CopiedSection> sections = readIndexes(loadId, sources);
+    long bytes = sections.stream().mapToLong(CopiedSection::bytes).sum();
+    // A scan seeks once for each column buffer, so files of at least that size cost it nothing.
+    if (isRewrite
+        || sections.size() < 2
+        || bytes < Math.max(MIN_SPLIT_BYTES, 2 * sizing.getColumnBufferBytes())) {
+      writeFilesInTurn(loadId, sections, isRewrite);
+    } else {
+      writeHalvesConcurrently(loadId, sections);
+    }
+  }
+
+  /**
+   * A file is read from one source at a time, and not while its buffer is written. A third file
+   * would take the write memory that a load's seal needs.
+   */
+  private void writeHalvesConcurrently(long loadId, List<CopiedSection> sections) {
+    int middle = sections.size() / 2;
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        Futures.awaitAll(
+            Stream.of(sections.subList(0, middle), sections.subList(middle, sections.size()))
+                .map(
+                    half ->
+                        CompletableFuture.runAsync(
+                            () -> writeFilesInTurn(loadId, half, /* isRewrite= */ false), threads))
+                .toList());
+      } finally {
+        threads.shutdownNow();
+      }
+    }
+  }
+
+  private void writeFilesInTurn(long loadId, List<CopiedSection> allSections, boolean isRewrite) {
     for (List<CopiedSection> sections :
         Groups.cutByWeight(
-            readIndexes(loadId, sources),
-            CopiedSection::bytes,
-            sizing.getDataFileBytes(store.getFreeBytes()))) {
+            allSections, CopiedSection::bytes, sizing.getDataFileBytes(store.getFreeBytes()))) {
       long bytes = sections.stream().mapToLong(CopiedSection::bytes).sum();
       long fetchedBytes = (long) FETCHED_REQUEST_COUNT * store.getRequestBytes();
       writeMemory.runWithMemory(

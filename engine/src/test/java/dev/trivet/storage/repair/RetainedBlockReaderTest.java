@@ -38,9 +38,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A copy takes the block that node b has lost from a striped file without any intact entry. */
 class RetainedBlockReaderTest {
-  private static final int LAST_BUCKET = 3;
+  /** The last bucket in the file of bucket 0. */
+  private int lastBucket = 3;
 
-  private final Batch rows = EventTable.createRows(0, 60_000);
+  private Batch rows = EventTable.createRows(0, 60_000);
   private StorageCluster cluster;
   private StoredLoad load;
 
@@ -75,6 +76,14 @@ class RetainedBlockReaderTest {
   }
 
   @Test
+  void copyRecomputesTheOffsetInOneHalfOfALargeCopy() throws IOException {
+    rows = EventTable.createRows(0, 400_000);
+    load = cluster.loadRows(LAYOUT, rows);
+    lastBucket = 1;
+    copyRecomputesTheOffset("c", 1, 3);
+  }
+
+  @Test
   void copyFailsIfTheRetainedBlockIsDamagedToo() throws IOException {
     damageBytes("a", findPageRange("a", 0, 0));
     damageBytes("b", findPageRange("b", 0, 0));
@@ -86,7 +95,7 @@ class RetainedBlockReaderTest {
   }
 
   private void damageEntriesAndRestart(String nodeId) throws IOException {
-    Section last = readSection(nodeId, LAST_BUCKET);
+    Section last = readSection(nodeId, lastBucket);
     RowGroupIndex rowGroup = last.index().readRowGroups().getLast();
     int column = rowGroup.getColumnCount() - 1;
     long chunksEnd =

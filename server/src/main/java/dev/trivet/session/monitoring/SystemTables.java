@@ -1,7 +1,5 @@
 package dev.trivet.session.monitoring;
 
-import dev.trivet.storage.table.ReplicaMap;
-
 import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
@@ -29,6 +27,7 @@ import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.sql.binder.VirtualTables;
 import dev.trivet.storage.statistics.ColumnStatistics;
+import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableLayout;
 import java.time.Duration;
@@ -295,7 +294,9 @@ public record SystemTables(StatementContext context) implements CatalogSource {
     Predicate<StoredLoad> isPlaced =
         load -> snapshot.getPlacement().isPlaced(load, snapshot.getState().getReplicaMap(load));
     Set<String> upIds =
-        context.getSession().getServices().membership().getUpWorkers().stream().map(WorkerStatus::getNodeId).collect(Collectors.toSet());
+        context.getSession().getServices().membership().getUpWorkers().stream()
+            .map(WorkerStatus::getNodeId)
+            .collect(Collectors.toSet());
     Predicate<StoredLoad> lacksCopy =
         load -> {
           ReplicaMap map = snapshot.getState().getReplicaMap(load);
@@ -325,7 +326,8 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("row_count", table.getRowCount())
         .setValue("load_count", table.loads().size())
         .setValue("moving_load_count", table.streamStoredLoads().filter(isPlaced.negate()).count())
-        .setValue("under_replicated_load_count", table.streamStoredLoads().filter(lacksCopy).count())
+        .setValue(
+            "under_replicated_load_count", table.streamStoredLoads().filter(lacksCopy).count())
         .setValue("stored_bytes", table.getStoredBytes());
   }
 
