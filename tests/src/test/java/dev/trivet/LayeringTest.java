@@ -46,7 +46,8 @@ class LayeringTest {
   /** The subpackages of a layer, lowest first. Those joined by | may depend on each other. */
   private static final List<List<String>> SUBPACKAGE_ORDERS =
       List.of(
-          List.of("io", "io.cpu", "io.disk", "io.message", "io.network", "io.control"),
+          List.of(
+              "io", "io.cpu", "io.disk", "io.external", "io.message", "io.network", "io.control"),
           List.of(
               "expression.regex",
               "expression.value",
@@ -63,6 +64,7 @@ class LayeringTest {
               "storage.scan",
               "storage.statistics",
               "storage.write",
+              "storage.backup",
               "storage"),
           List.of(
               "session.definition",

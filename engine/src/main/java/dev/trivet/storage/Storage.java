@@ -12,6 +12,8 @@ import dev.trivet.io.disk.Disk;
 import dev.trivet.io.message.Call;
 import dev.trivet.io.message.Reply;
 import dev.trivet.io.network.Transport;
+import dev.trivet.storage.backup.BackupMessages;
+import dev.trivet.storage.backup.BackupService;
 import dev.trivet.storage.file.BackgroundAccounts;
 import dev.trivet.storage.file.DiskCheck;
 import dev.trivet.storage.file.DiskSet;
@@ -135,6 +137,12 @@ public final class Storage implements AutoCloseable {
         new SectionCopier(store, replicas, writeMemory, sizing, maintenanceAccount);
     FileRewriter rewriter = new FileRewriter(store, copier, maintenanceAccount);
     transport.register(CopySections.class, copier::copySections);
+    // With a limit of its own, a stalled object store cannot block the seal of a load.
+    BackupService backups =
+        new BackupService(
+            transport, scanResources, replicas, new WriteMemory(sizing, awaitMemory), sizing);
+    transport.register(BackupMessages.WriteSections.class, backups::writeSections);
+    transport.register(BackupMessages.RestoreRows.class, backups::restoreRows);
     transport.registerAction(
         DeleteLoads.class,
         request ->

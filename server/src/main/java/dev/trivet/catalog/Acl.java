@@ -1,6 +1,7 @@
 package dev.trivet.catalog;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
@@ -8,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An access control list, in the order of granting. */
 public record Acl(List<Grant> grants) {
@@ -108,6 +111,19 @@ public record Acl(List<Grant> grants) {
                         grant.privilege,
                         grant.grantable))
             .toList());
+  }
+
+  /** Translates the roles by {@code newIds}, and omits the grants of those that it lacks. */
+  Acl mapRoles(Function<Long, @Nullable Long> newIds) {
+    List<Grant> mapped = new ArrayList<>();
+    for (Grant grant : grants) {
+      Long granteeId = newIds.apply(grant.granteeId);
+      Long grantorId = newIds.apply(grant.grantorId);
+      if (granteeId != null && grantorId != null) {
+        mapped.add(new Grant(granteeId, grantorId, grant.privilege, grant.grantable));
+      }
+    }
+    return EMPTY.addGrants(mapped);
   }
 
   public boolean refersToRole(long roleId) {

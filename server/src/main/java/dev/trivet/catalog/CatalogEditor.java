@@ -120,6 +120,7 @@ final class CatalogEditor {
       case Change.BeginLoad begin -> runningLoads.put(entryId, begin.load().withId(entryId));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
       case Change.SkipLoad skip -> skippedLabel = skip.label();
+      case Change.RestoreLabels restore -> restoreLabels(restore);
       case Change.VerifyLabel verify -> verifyLabel(verify);
       case Change.CommitLoads commit -> commitLoads(commit);
       case Change.MoveReplicas move -> moveReplicas(move);
@@ -238,6 +239,14 @@ final class CatalogEditor {
         && (!verify.isSkipped() || rows.checksum().rowCount() > 0)) {
       putLabel(rows.label(), owner.withChecksum(rows.tableId(), rows.checksum()));
     }
+  }
+
+  private void restoreLabels(Change.RestoreLabels restore) {
+    Map<String, LabelCommit> extended = new HashMap<>(labels);
+    restore
+        .labels()
+        .forEach((label, commit) -> extended.merge(label, commit, LabelCommit::addTablesOf));
+    labels = Collections.unmodifiableMap(extended);
   }
 
   private void putLabel(String label, LabelCommit commit) {

@@ -109,6 +109,34 @@ public record CatalogState(
           checksums);
     }
 
+    /**
+     * Returns this label for the restored tables, whose new ids are the values of {@code newIds}.
+     */
+    LabelCommit mapTables(Map<Long, Long> newIds) {
+      return new LabelCommit(
+          0,
+          load.withTableId(newIds.getOrDefault(load.tableId(), ObjectIds.NONE)),
+          tableIds.stream().filter(newIds::containsKey).map(newIds::get).toList(),
+          marksRows,
+          checksums.keySet().stream()
+              .filter(newIds::containsKey)
+              .collect(Collectors.toMap(newIds::get, checksums::get)));
+    }
+
+    LabelCommit addTablesOf(LabelCommit restored) {
+      if (getLabelId() != restored.getLabelId()) {
+        return this;
+      }
+      Map<Long, RowChecksum> extended = new HashMap<>(checksums);
+      extended.putAll(restored.checksums);
+      return new LabelCommit(
+          version,
+          load,
+          Stream.concat(tableIds.stream(), restored.tableIds.stream()).toList(),
+          marksRows,
+          extended);
+    }
+
     LabelCommit withChecksum(long tableId, RowChecksum checksum) {
       Map<Long, RowChecksum> extended = new HashMap<>(checksums);
       extended.put(tableId, checksum);

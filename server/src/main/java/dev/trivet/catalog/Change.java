@@ -98,6 +98,9 @@ public sealed interface Change {
   /** Aborts those of the loads that still run. */
   record AbortLoads(List<Long> loadIds) implements Change {}
 
+  /** Commits labels of a backup. One that the same load has committed here gains its tables. */
+  record RestoreLabels(Map<String, CatalogState.LabelCommit> labels) implements Change {}
+
   /** Stands for a load that was not written because an earlier entry has committed its label. */
   record SkipLoad(String label) implements Change {}
 

@@ -56,4 +56,18 @@ public record LoadRecord(
         newState,
         newRowCount);
   }
+
+  LoadRecord withTableId(long newTableId) {
+    return new LoadRecord(
+        loadId,
+        newTableId,
+        tableName,
+        label,
+        coordinatorId,
+        startMillis,
+        compaction,
+        deletion,
+        state,
+        rowCount);
+  }
 }

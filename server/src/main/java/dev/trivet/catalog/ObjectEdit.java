@@ -27,6 +27,11 @@ public sealed interface ObjectEdit {
   /** Changes a {@link SystemSetting}. A null {@code value} stands for its default. */
   record SetSystemSetting(String name, @Nullable Long value) implements ObjectEdit {}
 
+  /** Replaces the owner, grants and comments by those of a backup. */
+  record RestoreProperties(long objectId, ObjectProperties properties) implements ObjectEdit {}
+
+  record RestoreDefaultAcl(DefaultAcl entry) implements ObjectEdit {}
+
   record SetOwner(long objectId, long ownerId) implements ObjectEdit {}
 
   /** See {@link ObjectProperties#withComment}. */

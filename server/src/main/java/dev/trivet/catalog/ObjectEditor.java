@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The objects of {@link CatalogEditor}'s working copy. It must be deterministic too. */
@@ -65,6 +66,15 @@ final class ObjectEditor implements CatalogObjects {
           drop.schemaIds().forEach(this::dropTemporarySchema);
       case ObjectEdit.SetSystemSetting set ->
           database = database.withSetting(set.name(), set.value());
+      case ObjectEdit.RestoreProperties(long objectId, ObjectProperties properties) -> {
+        CatalogObject object = getObject(objectId).withProperties(properties);
+        requireRoles(object.getOwnerId(), object.getAcl().grants());
+        putObject(object);
+      }
+      case ObjectEdit.RestoreDefaultAcl(DefaultAcl entry) -> {
+        requireRoles(entry.scope().ownerId(), entry.acl().grants());
+        database = database.withDefaultAcl(entry.scope(), entry.acl());
+      }
       case ObjectEdit.SetOwner(long objectId, long ownerId) ->
           editProperties(getObject(objectId), old -> old.withOwner(getRole(ownerId).id()));
       case ObjectEdit.SetComment set ->
@@ -109,20 +119,10 @@ final class ObjectEditor implements CatalogObjects {
 
   /** Omits the grants of the roles that were dropped since {@code table} was. */
   void restoreTable(Table table, Change.UndropTable undrop) {
-    long ownerId = findRole(table.getOwnerId()).map(User::id).orElse(undrop.ownerId());
-    ObjectProperties properties =
-        table.properties().withSchema(undrop.schemaId()).withOwner(ownerId);
-    if (properties.acl() != null) {
-      List<Acl.Grant> grants =
-          properties.acl().grants().stream()
-              .filter(
-                  grant ->
-                      grant.granteeId() == ObjectIds.PUBLIC_ROLE
-                          || findRole(grant.granteeId()).isPresent())
-              .toList();
-      properties = properties.withAcl(new Acl(grants).removeAbandonedGrants(ownerId));
-    }
-    addRelation(table.withProperties(properties));
+    Map<Long, Long> roleIds = streamRoles().collect(Collectors.toMap(User::id, User::id));
+    addRelation(
+        table.withProperties(
+            table.properties().withSchema(undrop.schemaId()).mapRoles(roleIds, undrop.ownerId())));
   }
 
   /** A replaced view keeps its properties, which another transaction may have changed. */

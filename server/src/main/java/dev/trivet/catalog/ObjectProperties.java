@@ -47,6 +47,19 @@ public record ObjectProperties(
         columnComments);
   }
 
+  /**
+   * Translates the roles by {@code newIds}. One that it lacks loses its grants and its ownership.
+   */
+  ObjectProperties mapRoles(Map<Long, Long> newIds, long defaultOwnerId) {
+    Long newOwnerId = newIds.getOrDefault(ownerId, defaultOwnerId);
+    Acl newAcl =
+        acl == null
+            ? null
+            : acl.mapRoles(id -> id == ownerId ? newOwnerId : newIds.get(id))
+                .removeAbandonedGrants(newOwnerId);
+    return new ObjectProperties(schemaId, newOwnerId, newAcl, comment, columnComments);
+  }
+
   ObjectProperties withSchema(long newSchemaId) {
     return new ObjectProperties(newSchemaId, ownerId, acl, comment, columnComments);
   }

@@ -163,4 +163,20 @@ public record User(
         properties,
         settings);
   }
+
+  /** Returns a role with these attributes, and without memberships. */
+  User copyWithId(long newId) {
+    return new User(
+        name,
+        newId,
+        verifier,
+        superuser,
+        readOnly,
+        noLogin,
+        allTables,
+        noInherit,
+        List.of(),
+        properties,
+        settings);
+  }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,6 +138,20 @@ public record View(
         relation.getColumnNames(),
         dependencies,
         dependencyIds,
+        timeZone,
+        visibleColumnCounts);
+  }
+
+  /** Returns this view with {@code mapper} applied to its own id and those of its dependencies. */
+  View mapRelationIds(UnaryOperator<Long> mapper) {
+    return new View(
+        mapper.apply(id),
+        name,
+        properties,
+        sql,
+        columnNames,
+        dependencies,
+        dependencyIds.stream().map(mapper).toList(),
         timeZone,
         visibleColumnCounts);
   }

@@ -137,7 +137,7 @@ class RetentionTest extends ModelFixture {
     getClient().assertError("ALTER SYSTEM SET trivet.retention = 0", "42501");
     executeSql("SET ROLE eve");
     getClient().assertRows("SELECT price FROM " + past, "10");
-    executeSql("SET ROLE ann; DROP TABLE s.t; SET ROLE eve");
+    executeSql("SET ROLE ann; DROP TABLE s.t CASCADE; SET ROLE eve");
     String whileDropped = readTimeClause();
     getClient().assertError("SELECT * FROM " + past, "42501");
     getClient().assertError("UNDROP TABLE s.t", "42501");

@@ -27,6 +27,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       LoadCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       NodeCommand.CoordinatorCommand.class,
       NodeCommand.WorkerCommand.class,
       FormatCommand.class,

@@ -507,7 +507,8 @@ public final class Disk {
     return Objects.toString(Path.of(name).getParent(), "");
   }
 
-  private static ExecutorService createExecutor(String threadName, int threadCount) {
+  /** Returns an executor of platform threads that end when they are idle. */
+  public static ExecutorService createExecutor(String threadName, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,

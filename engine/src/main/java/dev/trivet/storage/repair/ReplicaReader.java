@@ -37,7 +37,7 @@ import java.util.stream.Collectors;
  * Reads sections from other workers, and serves their reads. Replicas hold the same bytes, so any
  * slice can come from any of them, also in the middle of a scan.
  */
-public final class ReplicaReader {
+public final class ReplicaReader implements SectionReader {
   /** An index can exceed the limit of a message, so it is sent in pieces of this size. */
   private static final int INDEX_PIECE_BYTES = 1 << 20;
 
@@ -115,25 +115,27 @@ public final class ReplicaReader {
     return transport.getNodeId();
   }
 
+  @Override
+  public boolean hasLocalCopies() {
+    return true;
+  }
+
+  @Override
   public RemoteSection readIndex(SectionLocation location, IoAccount account) {
     return readFromAnyNode(
         location,
         nodeId -> {
           SectionIndex index = readIndexFrom(nodeId, location, account);
-          List<String> nodeIds =
-              location.nodeIds().stream()
-                  .sorted(Comparator.comparing(id -> !id.equals(nodeId)))
-                  .toList();
-          return new RemoteSection(location.withNodeIds(nodeIds), index);
+          return new RemoteSection(location.preferNode(nodeId), index);
         });
   }
 
   /**
-   * Returns the verified bytes of slices of one section, followed by a decoder's padding. It uses
-   * this worker's own copy only if no other can supply them.
+   * Uses this worker's own copy only if no other can supply them.
    *
    * @param isCanceled is tested before each request, which may have waited for its node's window
    */
+  @Override
   public byte[] readSlices(
       SectionLocation location, List<Slice> slices, IoAccount account, BooleanSupplier isCanceled) {
     int length = slices.stream().mapToInt(Slice::getLength).sum();
@@ -163,7 +165,7 @@ public final class ReplicaReader {
   }
 
   /** Returns an array that starts with the verified bytes of {@code run}. */
-  byte[] readChunks(SectionLocation location, ChunkRun run, IoAccount account) {
+  public byte[] readChunks(SectionLocation location, ChunkRun run, IoAccount account) {
     ReadChunks request =
         new ReadChunks(location.loadId(), location.bucket(), run.startChunk(), run.endChunk());
     return readFromAnyNode(

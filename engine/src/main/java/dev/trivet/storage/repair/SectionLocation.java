@@ -1,5 +1,6 @@
 package dev.trivet.storage.repair;
 
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -10,5 +11,10 @@ import java.util.List;
 public record SectionLocation(String owner, long loadId, int bucket, List<String> nodeIds) {
   SectionLocation withNodeIds(List<String> newNodeIds) {
     return new SectionLocation(owner, loadId, bucket, newNodeIds);
+  }
+
+  public SectionLocation preferNode(String nodeId) {
+    return withNodeIds(
+        nodeIds.stream().sorted(Comparator.comparing(id -> !id.equals(nodeId))).toList());
   }
 }

@@ -2,7 +2,7 @@ package dev.trivet.storage.scan;
 
 import dev.trivet.io.disk.Disk;
 import dev.trivet.storage.file.SectionStore;
-import dev.trivet.storage.repair.ReplicaReader;
+import dev.trivet.storage.repair.SectionReader;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public record ScanResources(
     SectionStore store,
     List<Disk> disks,
-    ReplicaReader replicas,
+    SectionReader replicas,
     BufferCache cache,
     ScanBuffers buffers,
     SharedDeletions deletions,
@@ -21,5 +21,9 @@ public record ScanResources(
   public ScanResources withNewDeletions() {
     return new ScanResources(
         store, disks, replicas, cache, buffers, deletions, LAST_SCAN_ID.incrementAndGet());
+  }
+
+  public ScanResources withReader(SectionReader reader) {
+    return new ScanResources(store, disks, reader, cache, buffers, deletions, scanId);
   }
 }

@@ -4,9 +4,9 @@ import dev.trivet.io.Futures;
 import dev.trivet.storage.file.Section;
 import dev.trivet.storage.file.SectionStore;
 import dev.trivet.storage.format.SectionIndex;
-import dev.trivet.storage.repair.ReplicaReader;
 import dev.trivet.storage.repair.ReplicaReader.RemoteSection;
 import dev.trivet.storage.repair.SectionLocation;
+import dev.trivet.storage.repair.SectionReader;
 import dev.trivet.storage.table.Deletions;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
@@ -35,13 +35,13 @@ final class ScanSections {
   }
 
   private final ScanRequest request;
-  private final ReplicaReader replicas;
+  private final SectionReader replicas;
   private final Deque<ScanSection> localSections = new ArrayDeque<>();
   private final Map<Long, StoredLoad> remoteLoads = new HashMap<>();
   private final Deque<SectionLocation> missingSections = new ArrayDeque<>();
   private final Deque<CompletableFuture<RemoteSection>> pendingIndexes = new ArrayDeque<>();
 
-  ScanSections(ScanRequest request, SectionStore store, ReplicaReader replicas) {
+  ScanSections(ScanRequest request, SectionStore store, SectionReader replicas) {
     this.request = request;
     this.replicas = replicas;
     int[] buckets = request.buckets().clone();
@@ -52,7 +52,10 @@ final class ScanSections {
         var location =
             new SectionLocation(
                 owner, load.loadId(), bucket, request.table().getReplicas(load, bucket));
-        addSection(load, location, store.findSection(load.loadId(), bucket));
+        addSection(
+            load,
+            location,
+            replicas.hasLocalCopies() ? store.findSection(load.loadId(), bucket) : null);
       }
     }
     requestIndexes();

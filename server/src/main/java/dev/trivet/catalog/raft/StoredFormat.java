@@ -8,8 +8,11 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
-/** The bytes of log entries and snapshots: a format version, a checksum, and the Smile record. */
-final class StoredFormat {
+/**
+ * The bytes of log entries, snapshots and manifests: a format version, a checksum, and the Smile
+ * record.
+ */
+public final class StoredFormat {
   /** Increase it with any change to a record that an entry or a snapshot contains. */
   private static final int VERSION = 6;
 
@@ -21,7 +24,7 @@ final class StoredFormat {
   private StoredFormat() {}
 
   /** Throws unless the result decodes, because every member would fail on the same bytes. */
-  static byte[] encode(Object value) {
+  public static byte[] encode(Object value) {
     byte[] body = Serialization.toBytes(value);
     Object _ = Serialization.fromBytes(body, value.getClass());
     return ByteBuffer.allocate(HEADER_BYTES + body.length)
@@ -31,7 +34,7 @@ final class StoredFormat {
         .array();
   }
 
-  static <T> T decode(byte[] bytes, Class<T> type) {
+  public static <T> T decode(byte[] bytes, Class<T> type) {
     ByteBuffer header = ByteBuffer.wrap(Arrays.copyOf(bytes, HEADER_BYTES));
     byte[] body = Arrays.copyOfRange(bytes, Math.min(HEADER_BYTES, bytes.length), bytes.length);
     if (header.getInt(Integer.BYTES) != computeChecksum(body)) {

@@ -6,6 +6,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Transport;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -67,6 +68,14 @@ public record WorkerReplies<R>(Map<String, R> responses, Map<String, TrivetExcep
     } finally {
       calls.values().forEach(call -> call.cancel(false));
     }
+  }
+
+  /** Returns the responses, or throws the error of a worker that has failed. */
+  public List<R> requireAll() {
+    if (!errors.isEmpty()) {
+      throw errors.values().iterator().next();
+    }
+    return List.copyOf(responses.values());
   }
 
   private static <R> WorkerReplies<R> awaitCalls(Map<String, CompletableFuture<R>> calls) {

@@ -4,6 +4,7 @@ import dev.trivet.catalog.Change;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.RelationKeys;
+import dev.trivet.catalog.RestorePlan;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
@@ -36,6 +37,10 @@ public final class ObjectChanges {
     }
     transaction.stageChanges(changes);
     return changes;
+  }
+
+  public void restoreObjects(RestorePlan plan) {
+    transaction.stageChanges(plan.getChanges());
   }
 
   public void undropTable(Table table, long schemaId, long ownerId) {

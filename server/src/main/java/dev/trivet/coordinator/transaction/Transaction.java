@@ -13,6 +13,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.table.HiddenColumn;
 import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.table.StoredColumns;
 import dev.trivet.storage.table.TableLayout;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -232,6 +234,24 @@ public final class Transaction implements AutoCloseable {
     }
   }
 
+  public long reserveTableId() {
+    return transactions.reserveId(List.of());
+  }
+
+  /** Starts a load whose rows also have their {@link HiddenColumn#LABEL_ID}, as in a restore. */
+  public Load beginLoadWithLabels(long tableId, String tableName, TableLayout layout) {
+    Table target = Table.createEmpty(tableId, tableName, HiddenColumn.extendLayout(layout, 1));
+    List<Integer> tableColumns = IntStream.range(0, layout.columns().size()).boxed().toList();
+    return startLoad(
+        new LoadDefinition(
+            target,
+            null,
+            false,
+            StoredColumns.ofStoredLabels(layout),
+            (load, statistics) ->
+                stageLoad(load, statistics.selectColumns(layout.getTypes(), tableColumns))));
+  }
+
   /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
   public RowChange beginRowChange(Table table, DeletionQueries queries) {
     getReadSet().requireDefinition(table.id());
@@ -288,6 +308,7 @@ public final class Transaction implements AutoCloseable {
         .forEach(this::abortLoad);
   }
 
+  /** Discards a load that is not finished. */
   public void abortLoad(Load load) {
     loads.remove(load);
     transactions.abortLoads(List.of(load.getRecord().loadId()));

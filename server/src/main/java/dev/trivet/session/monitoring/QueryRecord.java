@@ -26,7 +26,7 @@ public final class QueryRecord {
   /** What can precede a password, even in a statement with a syntax error. */
   private static final Pattern PASSWORD_PREFIX =
       Pattern.compile(
-          "(password|\\bidentified|\\b(create|alter|replace)(\\s++(user|role|login)|(?=\\s*+(/\\*|--))))\\b",
+          "(password|secret_access_key|session_token|\\bidentified|\\b(create|alter|replace)(\\s++(user|role|login)|(?=\\s*+(/\\*|--))))\\b",
           Pattern.CASE_INSENSITIVE);
 
   /** The stages of a query. It ends in one of the last three. */

@@ -80,7 +80,7 @@ record ClusterProcedures(Statement.Call call) implements StatementHandler {
   }
 
   /** A NULL becomes the empty string, which names no node or table. */
-  private List<String> bindNames(StatementContext context) {
+  List<String> bindNames(StatementContext context) {
     return call.arguments().stream()
         .map(argument -> context.createBinder().bindConstant(argument, DataType.TEXT))
         .map(constant -> Objects.toString(constant.bytesValue(), ""))

@@ -97,6 +97,12 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
     if (WithdrawLoadHandler.isCalledBy(call)) {
       return new WithdrawLoadHandler(call);
     }
+    if (BackupHandler.isCalledBy(call)) {
+      return new BackupHandler(call);
+    }
+    if (RestoreHandler.isCalledBy(call)) {
+      return new RestoreHandler(call);
+    }
     if (CancelProcedure.isCalledBy(call)) {
       return new CancelProcedure(call);
     }

@@ -1,6 +1,7 @@
 package dev.trivet.sql.parser;
 
 import dev.trivet.sql.ast.Statement;
+import java.util.Set;
 
 /** A statement and its part of the source text. */
 public record ParsedStatement(Statement statement, String text, int tokenCount) {
@@ -11,7 +12,10 @@ public record ParsedStatement(Statement statement, String text, int tokenCount) 
 
   /** Returns the text for other users to see, which has no password. */
   public String getRedactedText() {
-    return statement instanceof Statement.CreateUser || statement instanceof Statement.AlterUser
+    return statement instanceof Statement.CreateUser
+            || statement instanceof Statement.AlterUser
+            || (statement instanceof Statement.Call call
+                && Set.of("backup", "restore").contains(call.procedure().name()))
         ? SqlParser.maskStrings(text)
         : text;
   }

@@ -1,0 +1,151 @@
+package dev.trivet.storage.backup;
+
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.Sizing;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.external.ObjectStore;
+import dev.trivet.io.network.Transport;
+import dev.trivet.storage.backup.BackupMessages.CopyCounts;
+import dev.trivet.storage.backup.BackupMessages.RestoreRows;
+import dev.trivet.storage.backup.BackupMessages.WriteSections;
+import dev.trivet.storage.file.BackgroundAccounts;
+import dev.trivet.storage.file.WriteMemory;
+import dev.trivet.storage.repair.ReplicaReader;
+import dev.trivet.storage.repair.ReplicaReader.RemoteSection;
+import dev.trivet.storage.repair.SectionLocation;
+import dev.trivet.storage.scan.ScanRequest;
+import dev.trivet.storage.scan.ScanResources;
+import dev.trivet.storage.scan.TableScan;
+import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.WriteSummary;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/** Serves the requests of {@link BackupMessages}. */
+public final class BackupService {
+  /** Hides the latency of an object store. */
+  private static final int TRANSFERS_PER_LANE = 4;
+
+  private final Transport transport;
+  private final ScanResources resources;
+  private final ReplicaReader replicas;
+  private final WriteMemory writeMemory;
+  private final Sizing sizing;
+
+  /** Has platform threads, so that a stalled network file system occupies no carrier thread. */
+  private final Executor executor;
+
+  public BackupService(
+      Transport transport,
+      ScanResources resources,
+      ReplicaReader replicas,
+      WriteMemory writeMemory,
+      Sizing sizing) {
+    this.transport = transport;
+    this.resources = resources;
+    this.replicas = replicas;
+    this.writeMemory = writeMemory;
+    this.sizing = sizing;
+    executor = Disk.createExecutor("backup", TRANSFERS_PER_LANE * sizing.laneCount());
+  }
+
+  public CopyCounts writeSections(WriteSections request) {
+    ObjectStore store = request.archive().location().openStore();
+    List<CompletableFuture<CopyCounts>> copies =
+        request.sections().stream()
+            .map(
+                section ->
+                    CompletableFuture.supplyAsync(
+                        () -> writeSection(request, store, section), executor))
+            .toList();
+    try {
+      return Futures.awaitAll(copies).stream().reduce(CopyCounts.NONE, CopyCounts::addCounts);
+    } finally {
+      copies.forEach(copy -> copy.cancel(false));
+    }
+  }
+
+  public WriteSummary restoreRows(RestoreRows request) {
+    Queue<Integer> buckets = new ConcurrentLinkedQueue<>(request.buckets());
+    try {
+      return WriteSummary.mergeAll(
+          request.target(),
+          Futures.awaitAll(
+              IntStream.range(0, Math.min(sizing.laneCount(), buckets.size()))
+                  .mapToObj(_ -> Futures.supplyAsync(() -> restoreBuckets(request, buckets)))
+                  .toList()));
+    } finally {
+      buckets.clear();
+    }
+  }
+
+  private CopyCounts writeSection(
+      WriteSections request, ObjectStore store, SectionLocation location) {
+    IoAccount account = BackgroundAccounts.createForMaintenance();
+    RemoteSection section = replicas.readIndex(location, account);
+    SectionObject object = new SectionObject(location, section.index());
+    String name = request.archive().getObjectName(location);
+    long length = object.getLength();
+    if (store.findSize(request.markerName()).isEmpty()) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_FILE,
+          "%s does not see %s/%s, which the coordinator has written; all nodes must share the directory"
+              .formatted(
+                  transport.getNodeId(), request.archive().location(), request.markerName()));
+    }
+    if (store.findSize(name).equals(OptionalLong.of(length))) {
+      return new CopyCounts(0, 0, length);
+    }
+    int runBytes = resources.store().getRequestBytes();
+    writeMemory.runWithMemory(
+        runBytes + store.getWriteBufferBytes(length),
+        () ->
+            store.writeObject(
+                name,
+                length,
+                object.openContent(
+                    runBytes, run -> replicas.readChunks(section.location(), run, account))));
+    return new CopyCounts(1, length, 0);
+  }
+
+  private WriteSummary restoreBuckets(RestoreRows request, Queue<Integer> buckets) {
+    LoadWriter writer = new LoadWriter(transport, request.target(), sizing.getLoadBufferBytes());
+    writeMemory.runWithMemory(
+        writer.getRetainedBytes(),
+        () -> {
+          for (Integer bucket; (bucket = buckets.poll()) != null; ) {
+            try (TableScan scan = openScan(request, bucket)) {
+              for (Batch batch; (batch = scan.read()) != null; ) {
+                writer.accept(batch);
+              }
+            }
+          }
+          writer.finish();
+        });
+    return writer.getSummary();
+  }
+
+  private TableScan openScan(RestoreRows request, int bucket) {
+    int[] columns = IntStream.range(0, request.target().layout().columns().size()).toArray();
+    return TableScan.open(
+        new ScanRequest(
+            request.source(),
+            new int[] {bucket},
+            columns,
+            List.of(),
+            columns,
+            Batch.DEFAULT_ROW_COUNT,
+            false,
+            BackgroundAccounts.createForLoads()),
+        resources.withReader(new ArchiveReader(request.archive(), executor)).withNewDeletions());
+  }
+}

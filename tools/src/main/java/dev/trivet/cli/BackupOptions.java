@@ -1,0 +1,89 @@
+package dev.trivet.cli;
+
+import dev.trivet.io.external.StoreLocation;
+import dev.trivet.loader.SqlUrl;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** What {@code trivet backup} and {@code trivet restore} share. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class BackupOptions {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Option(
+      names = "--url",
+      required = true,
+      description = "The coordinators' PostgreSQL URL, with a superuser.")
+  private String url;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "LOCATION",
+      description = {
+        "A directory that every node sees, or s3://bucket/prefix.",
+        "S3 uses AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and if they are set AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL."
+      })
+  private String location;
+
+  /** Calls a procedure without a timeout, and prints the values of its row with {@code format}. */
+  void callProcedure(String name, List<String> options, String format) {
+    List<String> arguments =
+        Stream.concat(listLocationArguments().stream(), options.stream()).toList();
+    String sql =
+        "CALL trivet.%s(%s)"
+            .formatted(name, String.join(", ", Collections.nCopies(arguments.size(), "?")));
+    try (Connection connection = SqlUrl.parse(url).connect();
+        PreparedStatement setting = connection.prepareStatement("SET statement_timeout = 0");
+        PreparedStatement call = connection.prepareStatement(sql)) {
+      setting.execute();
+      for (int index = 0; index < arguments.size(); index++) {
+        call.setString(index + 1, arguments.get(index));
+      }
+      ResultSet row = call.executeQuery();
+      row.next();
+      Object[] values = new Object[row.getMetaData().getColumnCount()];
+      for (int index = 0; index < values.length; index++) {
+        values[index] = row.getString(index + 1);
+      }
+      for (SQLWarning warning = call.getWarnings();
+          warning != null;
+          warning = warning.getNextWarning()) {
+        spec.commandLine().getErr().println("warning: " + warning.getMessage());
+      }
+      spec.commandLine().getOut().println(format.formatted(values));
+    } catch (SQLException error) {
+      throw SqlUrl.translateError(error);
+    }
+  }
+
+  /** The credentials become parameters, which no statement's text shows. */
+  private List<String> listLocationArguments() {
+    if (!location.contains("://")) {
+      return List.of(Path.of(location).toAbsolutePath().normalize().toString());
+    }
+    List<String> arguments = new ArrayList<>(List.of(location));
+    for (String option : StoreLocation.S3_OPTIONS) {
+      String suffix = option.toUpperCase(Locale.ROOT);
+      Stream.of("AWS_" + suffix + "_S3", "AWS_" + suffix, "AWS_DEFAULT_" + suffix)
+          .map(System::getenv)
+          .filter(value -> value != null && !value.isEmpty())
+          .findFirst()
+          .ifPresent(value -> arguments.add(option + "=" + value));
+    }
+    return arguments;
+  }
+}
