@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link MemoryReservation#tryResize} stops short of the limit. The headroom is for the working
  * sets that operators need in order to spill, so an operator that came first cannot starve one that
- * comes later.
+ * comes later. The cache may fill most of it, because an eviction needs no memory.
  *
  * <p>Before an operator of a grant has to spill, the pool evicts the cache, then lends headroom if
  * the grant is small, and then asks the grant's {@link QueryReclaimer}.
@@ -35,6 +35,9 @@ public final class MemoryPool {
 
   /** Background work may enter the headroom a little, so that a small load rarely waits. */
   private static final double BACKGROUND_FRACTION = 0.85;
+
+  /** The rest serves small working sets without an eviction. */
+  private static final double CACHE_FRACTION = 0.95;
 
   /** The part of the pool that is kept for queries which need at most twice as much in all. */
   private static final double SMALL_QUERY_FRACTION = 1.0 / 32;
@@ -58,6 +61,7 @@ public final class MemoryPool {
   private long usedBytes;
   private long peakBytes;
   private long grantedBytes;
+  private volatile long cacheBytes;
 
   /** The headroom that the spillable operators of small grants hold. Guarded by root. */
   private long borrowedBytes;
@@ -81,6 +85,11 @@ public final class MemoryPool {
     return (long) (limitBytes * SPILLABLE_FRACTION);
   }
 
+  /** Returns how much of a pool of {@code limitBytes} its cache can fill. */
+  public static long getCacheableBytes(long limitBytes) {
+    return (long) (limitBytes * CACHE_FRACTION);
+  }
+
   /** Returns a pool within this one whose operators spill once they hold {@code grantBytes}. */
   public MemoryPool createGrant(long grantBytes) {
     return createGrant(grantBytes, _ -> false);
@@ -92,11 +101,26 @@ public final class MemoryPool {
 
   /**
    * Registers a cache, which is asked to release at least a given number of bytes before any
-   * reservation is refused, and returns whether it released any. It is called without locks held,
-   * possibly from its own resize.
+   * reservation is refused, and returns whether it released any. It is called without locks held.
    */
   public void setReclaimer(LongPredicate newReclaimer) {
     reclaimer = newReclaimer;
+  }
+
+  /** Sets the size of the cache, unless that needs more memory than is free. */
+  public boolean tryResizeCache(long newBytes) {
+    if (!hasHeapRoom(root.cacheBytes, newBytes)) {
+      return false;
+    }
+    synchronized (root) {
+      long deltaBytes = newBytes - root.cacheBytes;
+      if (deltaBytes > 0 && root.usedBytes + deltaBytes > getCacheableBytes(limitBytes)) {
+        return false;
+      }
+      root.addBytes(deltaBytes);
+      root.cacheBytes = newBytes;
+      return true;
+    }
   }
 
   /** Returns an empty reservation, which is charged to the caller's {@link WorkMeter}. */
@@ -147,6 +171,13 @@ public final class MemoryPool {
     }
   }
 
+  /** Returns the used bytes without those of the cache. */
+  public long getReservedBytes() {
+    synchronized (root) {
+      return usedBytes - cacheBytes;
+    }
+  }
+
   /** Returns the used bytes, up to the size at which operators spill. */
   public long getUsedSpillableBytes() {
     return Math.min(getUsedBytes(), spillableLimitBytes);
@@ -176,6 +207,11 @@ public final class MemoryPool {
     return root != this;
   }
 
+  private static boolean hasHeapRoom(long oldBytes, long newBytes) {
+    return newBytes / HEAP_CHECK_BYTES <= oldBytes / HEAP_CHECK_BYTES
+        || HeapGuard.hasRoom(newBytes - oldBytes);
+  }
+
   private long getSmallQueryBytes() {
     return isGrant() ? (long) (limitBytes * SMALL_QUERY_FRACTION) : 0;
   }
@@ -200,8 +236,7 @@ public final class MemoryPool {
       if (!tryResizeSpillable(newBytes)) {
         return false;
       }
-      if (newBytes / HEAP_CHECK_BYTES <= oldBytes / HEAP_CHECK_BYTES
-          || HeapGuard.hasRoom(newBytes - oldBytes)) {
+      if (hasHeapRoom(oldBytes, newBytes)) {
         return true;
       }
       resize(oldBytes);
@@ -294,6 +329,9 @@ public final class MemoryPool {
       LongPredicate cache = root.reclaimer;
       // Another lane or a scan may take the released bytes first.
       for (boolean hasReleased = true; missingBytes > 0 && cache != null && hasReleased; ) {
+        if (root.getReservedBytes() + newBytes - bytes > rootBytes) {
+          break; // Even an empty cache would leave too little.
+        }
         hasReleased = cache.test(missingBytes);
         missingBytes = apply(newBytes, grantBytes, rootBytes);
       }
@@ -308,8 +346,13 @@ public final class MemoryPool {
         if (deltaBytes > 0 && isGrant && usedBytes + deltaBytes > grantBytes) {
           return -1;
         }
-        if (deltaBytes > 0 && root.usedBytes + deltaBytes > rootBytes) {
-          return root.usedBytes + deltaBytes - rootBytes;
+        long missingBytes = root.getReservedBytes() + deltaBytes - rootBytes;
+        if (missingBytes <= 0) {
+          missingBytes =
+              root.usedBytes + deltaBytes - Math.max(rootBytes, getCacheableBytes(limitBytes));
+        }
+        if (deltaBytes > 0 && missingBytes > 0) {
+          return missingBytes;
         }
         root.addBytes(deltaBytes);
         if (isGrant) {

@@ -183,7 +183,7 @@ public final class Storage implements AutoCloseable {
     transport.registerAction(RecordRemoval.class, removalFile::recordRemoval);
     transport.registerAction(RecordMissingLoads.class, removalFile::recordMissingLoads);
     transport.registerAction(ReleaseForeignFiles.class, this::releaseForeignFiles);
-    Scrubber scrubber = new Scrubber(store, disks, Clock.getSystemClock());
+    Scrubber scrubber = new Scrubber(store, disks, cache::getLookupCount, Clock.getSystemClock());
     backgroundThreads =
         List.of(
             Thread.startVirtualThread(scrubber::runUntilInterrupted),

@@ -4,7 +4,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
 import dev.trivet.execution.MemoryPool;
-import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.control.NodeRates;
 import dev.trivet.io.cpu.CpuScheduler;
 import dev.trivet.io.network.Transport;
@@ -43,8 +42,7 @@ public final class Worker implements AutoCloseable {
     Transport transport = node.getTransport();
     CpuScheduler cpu = new CpuScheduler(config.laneCount());
     MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
-    MemoryReservation cacheMemory = memoryPool.createReservation();
-    BufferCache cache = new BufferCache(cacheMemory::tryResize);
+    BufferCache cache = new BufferCache(memoryPool::tryResizeCache);
     memoryPool.setReclaimer(cache::evictBytes);
     RateService rates = new RateService(node, fixedRates, cache::getRatios);
     preemptor = new MemoryPreemptor(MEMORY_WAIT_TIMEOUT);
@@ -83,9 +81,7 @@ public final class Worker implements AutoCloseable {
             new WorkerUsage(
                 fragments.getQueryCount(),
                 fragments.getTemporaryBytes(),
-                memoryPool.getUsedBytes()
-                    - cacheMemory.getBytes()
-                    - fragments.tableCopyCache.getUsedBytes()));
+                memoryPool.getReservedBytes() - fragments.tableCopyCache.getUsedBytes()));
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(
         new MembershipAgent(

@@ -64,14 +64,14 @@ class MemoryPoolTest {
     MemoryReservation peak = pool.createReservation();
     assertThat(peak.tryResizeBriefly(1000)).isTrue();
     AtomicInteger refusalCount = new AtomicInteger();
-    pool.setReclaimer(
+    MemoryPool.QueryReclaimer endPeak =
         _ -> {
           if (refusalCount.incrementAndGet() == 3) {
-            peak.resize(800);
+            peak.resize(950);
           }
           return false;
-        });
-    pool.createReservation().resize(200);
+        };
+    pool.createGrant(800, endPeak).createReservation().resize(50);
     assertThat(pool.getUsedBytes()).isEqualTo(1000);
   }
 
@@ -87,22 +87,50 @@ class MemoryPoolTest {
 
   @Test
   void cacheIsEvictedAgainIfAnotherLaneTakesTheReleasedBytes() {
-    MemoryReservation cache = pool.createReservation();
     MemoryReservation otherLane = pool.createReservation();
-    cache.resize(800);
-    pool.setReclaimer(
-        bytes -> cache.tryResize(cache.getBytes() - bytes) && otherLane.tryResize(100));
+    fillCache();
+    pool.setReclaimer(bytes -> evictCachedBytes(bytes) && otherLane.tryResize(100));
     assertThat(pool.createReservation().tryResize(200)).isTrue();
-    assertThat(cache.getBytes()).isEqualTo(500);
+    assertThat(getCacheBytes()).isEqualTo(650);
   }
 
   @Test
   void cacheIsEvictedBeforeAnOperatorSpills() {
-    MemoryReservation cache = pool.createReservation();
-    cache.resize(700);
-    pool.setReclaimer(bytes -> cache.tryResize(cache.getBytes() - bytes));
-    assertThat(pool.createReservation().tryResize(500)).isTrue();
-    assertThat(cache.getBytes()).isEqualTo(300);
+    fillCache();
+    assertThat(pool.createReservation().tryResize(800)).isTrue();
+    assertThat(getCacheBytes()).isEqualTo(150);
+    assertThat(pool.createReservation().tryResize(1)).isFalse();
+  }
+
+  @Test
+  void workingSetsTakeAllHeadroomBackFromTheCache() {
+    fillCache();
+    assertThat(pool.createReservation().tryResize(800)).isTrue();
+    assertThat(pool.createReservation().tryResizeWorkingSet(200)).isTrue();
+    assertThat(getCacheBytes()).isZero();
+    assertThat(pool.tryResizeCache(1)).isFalse();
+    assertThat(pool.takePeakBytes()).isEqualTo(1000);
+  }
+
+  @Test
+  void aReservationThatCannotFitEvictsNothing() {
+    fillCache();
+    assertThat(pool.createReservation().tryResize(801)).isFalse();
+    assertThat(getCacheBytes()).isEqualTo(950);
+  }
+
+  private void fillCache() {
+    assertThat(pool.tryResizeCache(951)).isFalse();
+    assertThat(pool.tryResizeCache(950)).isTrue();
+    pool.setReclaimer(this::evictCachedBytes);
+  }
+
+  private boolean evictCachedBytes(long bytes) {
+    return pool.tryResizeCache(getCacheBytes() - bytes);
+  }
+
+  private long getCacheBytes() {
+    return pool.getUsedBytes() - pool.getReservedBytes();
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.trivet.storage.file.PeerCalls;
 import dev.trivet.storage.file.SectionStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,16 +34,20 @@ public final class Scrubber {
 
   private final SectionStore store;
   private final List<Disk> disks;
+  private final LongSupplier cacheLookupCount;
   private final Clock clock;
   private final IoAccount account = BackgroundAccounts.createForMaintenance();
   private final SectionVerifier verifier;
   private long nextRetryNanos;
-  private long foreignDiskBytes;
+  private long activityCount;
   private long lastActivityNanos;
   private long passStartNanos;
   private long unpausedReadNanos;
 
-  public Scrubber(SectionStore store, List<Disk> disks, Clock clock) {
+  /** Scans that the cache serves need the cores, so {@code cacheLookupCount} counts as disk use. */
+  public Scrubber(
+      SectionStore store, List<Disk> disks, LongSupplier cacheLookupCount, Clock clock) {
+    this.cacheLookupCount = cacheLookupCount;
     this.store = store;
     this.disks = disks;
     this.clock = clock;
@@ -130,8 +135,9 @@ public final class Scrubber {
   private boolean areDisksIdle() {
     long bytes =
         disks.stream().mapToLong(disk -> disk.getUsage().bytes()).sum() - account.getDiskBytes();
-    if (bytes != foreignDiskBytes) {
-      foreignDiskBytes = bytes;
+    long count = bytes + cacheLookupCount.getAsLong();
+    if (count != activityCount) {
+      activityCount = count;
       lastActivityNanos = clock.getNanoTime();
     }
     return clock.getSecondsSince(lastActivityNanos) >= MIN_IDLE_TIME.toSeconds();

@@ -87,10 +87,10 @@ public final class BufferCache {
   private long createdCount;
   private long totalUseCount;
   private long usedBytes;
-  private boolean isGrowing;
 
   // Heartbeats read these without the lock, whose holder may be waiting for a garbage collection.
   private final AtomicLong encodedBytes = new AtomicLong();
+  private final AtomicLong lookupCount = new AtomicLong();
   private volatile double hitRatio;
   private volatile double packedRatio;
 
@@ -101,9 +101,6 @@ public final class BufferCache {
 
   /** Releases at least {@code bytes} if it holds that many, and returns whether it released any. */
   public synchronized boolean evictBytes(long bytes) {
-    if (isGrowing) { // The pool also asks when the cache's own reservation does not fit.
-      return false;
-    }
     long oldBytes = usedBytes;
     evictChunks(packedChunks, this::dropPackedPages, oldBytes - bytes, Integer.MAX_VALUE);
     evictChunks(residentChunks, this::dropBlocks, oldBytes - bytes, Integer.MAX_VALUE);
@@ -112,6 +109,10 @@ public final class BufferCache {
 
   public boolean hasRecentMisses() {
     return hitRatio < WARM_HIT_RATIO;
+  }
+
+  public long getLookupCount() {
+    return lookupCount.get();
   }
 
   public CacheRatios getRatios() {
@@ -199,6 +200,7 @@ public final class BufferCache {
   }
 
   private void countUse(Chunk chunk) {
+    lookupCount.incrementAndGet();
     chunk.useCount++;
     if (++totalUseCount > (long) USES_PER_HALVING * chunks.size()) {
       halveUseCounts();
@@ -224,22 +226,17 @@ public final class BufferCache {
   }
 
   private boolean reserveBytes(long bytes, int maxPackedUseCount, int maxEncodedUseCount) {
-    isGrowing = true;
-    try {
-      boolean isReserved = resizeReservation.test(usedBytes + bytes);
-      while (!isReserved && hasEvictable(packedChunks, maxPackedUseCount)) {
-        evictChunks(packedChunks, this::dropPackedPages, usedBytes - bytes, maxPackedUseCount);
-        isReserved = resizeReservation.test(usedBytes + bytes);
-      }
-      if (!isReserved && hasEvictable(residentChunks, maxEncodedUseCount)) {
-        evictChunks(residentChunks, this::dropBlocks, usedBytes - bytes, maxEncodedUseCount);
-        isReserved = resizeReservation.test(usedBytes + bytes);
-      }
-      usedBytes += isReserved ? bytes : 0;
-      return isReserved;
-    } finally {
-      isGrowing = false;
+    boolean isReserved = resizeReservation.test(usedBytes + bytes);
+    while (!isReserved && hasEvictable(packedChunks, maxPackedUseCount)) {
+      evictChunks(packedChunks, this::dropPackedPages, usedBytes - bytes, maxPackedUseCount);
+      isReserved = resizeReservation.test(usedBytes + bytes);
     }
+    if (!isReserved && hasEvictable(residentChunks, maxEncodedUseCount)) {
+      evictChunks(residentChunks, this::dropBlocks, usedBytes - bytes, maxEncodedUseCount);
+      isReserved = resizeReservation.test(usedBytes + bytes);
+    }
+    usedBytes += isReserved ? bytes : 0;
+    return isReserved;
   }
 
   private void evictChunks(

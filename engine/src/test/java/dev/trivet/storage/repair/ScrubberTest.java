@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -127,6 +129,25 @@ class ScrubberTest {
   }
 
   @Test
+  @Timeout(60)
+  void cachedScansPostponeAPassUntilItIsOverdue() throws IOException {
+    Files.delete(files.getLast());
+    AtomicLong lookupCount = new AtomicLong();
+    scrubber = new Scrubber(store, disks, lookupCount::incrementAndGet, clock);
+    long startNanos = clock.getNanoTime();
+
+    runPass(
+        () -> {
+          if (clock.getSecondsSince(startNanos) < Duration.ofMinutes(15).toSeconds()) {
+            assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
+            LockSupport.parkNanos(200_000);
+          }
+        });
+
+    assertThat(store.listIntactSections()).hasSizeLessThan(StorageCluster.BUCKET_COUNT);
+  }
+
+  @Test
   void aProbeMarksEverySectionOfAFileWithALostPart() throws IOException {
     scrubber.probeFiles();
     assertThat(store.listIntactSections()).hasSize(StorageCluster.BUCKET_COUNT);
@@ -205,7 +226,7 @@ class ScrubberTest {
   private void openStore() {
     Sizing sizing = new Sizing(1 << 20, 1);
     store = new SectionStore(new DiskSet(disks, sizing), new StorageMemory(sizing, _ -> true));
-    scrubber = new Scrubber(store, disks, clock);
+    scrubber = new Scrubber(store, disks, () -> 0, clock);
   }
 
   private void runPass() {

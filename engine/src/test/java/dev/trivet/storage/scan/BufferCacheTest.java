@@ -24,10 +24,10 @@ class BufferCacheTest {
   private static final int CHUNK_BYTES = 25_000;
   private static final int[] BLOCKS = {0, 1};
 
-  /** Has room for three chunks. */
-  private final MemoryPool pool = new MemoryPool(100_000);
+  /** Has 80,000 bytes for the cache, which is room for three chunks. */
+  private final MemoryPool pool = new MemoryPool(84_211);
 
-  private final BufferCache cache = new BufferCache(pool.createReservation()::tryResize);
+  private final BufferCache cache = new BufferCache(pool::tryResizeCache);
 
   @BeforeEach
   void fillCache() {
