@@ -68,9 +68,16 @@ final class GroupIndex {
 
   /** Changes to an array if that suits {@code capacity} groups, unless it is partitioned. */
   void grow(int capacity) {
-    if (canUseArray(Math.max(1 << MIN_DIRECT_BITS, 8L * capacity))) {
+    if (getNewArrayBytes(capacity) > 0) {
       convertToArray();
     }
+  }
+
+  /** Returns the size of the array that {@link #grow} would create, or 0. */
+  long getNewArrayBytes(int capacity) {
+    return canUseArray(Math.max(1 << MIN_DIRECT_BITS, 8L * capacity))
+        ? HeapFootprint.getArrayBytes(1L << tagBits, Integer.BYTES)
+        : 0;
   }
 
   /** Like {@link #grow} for a sparser array, if {@code memoryReserver} accepts its bytes. */

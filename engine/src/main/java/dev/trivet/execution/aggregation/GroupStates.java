@@ -85,7 +85,9 @@ final class GroupStates implements AutoCloseable {
     long retainedBytes = getRetainedBytes();
     long bytes = retainedBytes;
     if (neededCapacity > capacity) {
-      bytes *= roundUpToPowerOfTwo(neededCapacity) / capacity;
+      int newCapacity = roundUpToPowerOfTwo(neededCapacity);
+      int factor = newCapacity / capacity;
+      bytes = bytes * factor + table.getIndexExcessBytes(newCapacity, factor);
     }
     bytes = Math.max(bytes, retainedBytes + table.getGrowthBytes());
     return neededCapacity <= maxGroupCount

@@ -85,6 +85,13 @@ public final class GroupTable {
     index.grow(capacity);
   }
 
+  /**
+   * Returns by how much the index of {@code capacity} groups exceeds {@code factor} of this one.
+   */
+  long getIndexExcessBytes(int capacity, int factor) {
+    return Math.max(0, index.getNewArrayBytes(capacity) - factor * index.getRetainedBytes());
+  }
+
   /** Returns whether the keys index an array. */
   boolean isDirect() {
     return index.isDirect();
