@@ -9,9 +9,14 @@ import java.util.List;
  * @param cpuTimeFactor the CPU time of their cores for work whose nominal time is one second
  * @param seekBytes the bytes that a disk could read in the time of a seek, as a mean
  * @param bufferCache the caches of all workers together, with ratios below 1
+ * @param spareMemoryBytes the memory of a worker that its buffer cache has no use for
  */
 public record ClusterResources(
-    List<Worker> workers, double cpuTimeFactor, double seekBytes, CacheRatios bufferCache) {
+    List<Worker> workers,
+    double cpuTimeFactor,
+    double seekBytes,
+    CacheRatios bufferCache,
+    double spareMemoryBytes) {
   /**
    * One usable worker. Every rate is measured and positive.
    *
@@ -39,13 +44,20 @@ public record ClusterResources(
     workers = List.copyOf(workers);
   }
 
+  /** Describes workers whose memory has no other use. */
+  public ClusterResources(
+      List<Worker> workers, double cpuTimeFactor, double seekBytes, CacheRatios bufferCache) {
+    this(workers, cpuTimeFactor, seekBytes, bufferCache, Double.POSITIVE_INFINITY);
+  }
+
   /** Describes workers whose disks have no seek time, without a buffer cache. */
   public ClusterResources(List<Worker> workers, double cpuTimeFactor) {
     this(workers, cpuTimeFactor, 0, CacheRatios.NONE);
   }
 
   public ClusterResources withWorkers(List<Worker> newWorkers) {
-    return new ClusterResources(newWorkers, cpuTimeFactor, seekBytes, bufferCache);
+    return new ClusterResources(
+        newWorkers, cpuTimeFactor, seekBytes, bufferCache, spareMemoryBytes);
   }
 
   /** Returns these workers with every disk rate and every link rate multiplied by a factor. */

@@ -241,8 +241,8 @@ final class LogicalForms {
           .filter(
               choice ->
                   settings.forces(optimization)
-                      || choice.result().prediction().seconds()
-                          < maxTimeFraction * best.result().prediction().seconds())
+                      || choice.result().getCostSeconds()
+                          < maxTimeFraction * best.result().getCostSeconds())
           .orElse(best);
     }
   }

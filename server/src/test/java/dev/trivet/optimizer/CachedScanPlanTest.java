@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.trivet.io.control.CacheRatios;
+import dev.trivet.optimizer.cost.NodeWeights;
 import dev.trivet.optimizer.cost.Work;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,17 @@ class CachedScanPlanTest {
       assertThat(planScan(ratios).prediction().seconds())
           .isCloseTo(UNCACHED.prediction().seconds(), withinPercentage(1));
     }
+  }
+
+  @Test
+  void aCpuBoundQueryMovesNoCachedBuckets() {
+    Work cpuBound = new Work(1, 0, 0, 100);
+    var cached =
+        new ClusterResources(PLANNER.resources().workers(), 1, 0, new CacheRatios(0.5, 0, 1 << 20));
+
+    assertThat(NodeWeights.create(PLANNER.resources(), cpuBound).scanWeights()).containsOnly(1.0);
+    assertThat(NodeWeights.create(cached, cpuBound).scanWeights())
+        .isEqualTo(NodeWeights.create(cached, new Work(100, 0, 0, 1)).scanWeights());
   }
 
   private static OptimizedPlan planScan(CacheRatios ratios) {

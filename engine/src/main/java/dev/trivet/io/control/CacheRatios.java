@@ -35,6 +35,11 @@ public record CacheRatios(double hitRatio, double packedRatio, long residentByte
     return Math.max(1 - packedRatio, estimateReadFraction(storedBytes));
   }
 
+  /** Returns the stored bytes that recent scans would keep in caches of any size. */
+  public double estimateWorkingSetBytes() {
+    return residentBytes / Math.max(hitRatio, 1.0 / RATIO_STEP_COUNT);
+  }
+
   private static double roundRatio(double ratio) {
     return Math.min(Math.floor(ratio * RATIO_STEP_COUNT), RATIO_STEP_COUNT - 1) / RATIO_STEP_COUNT;
   }

@@ -138,11 +138,16 @@ public final class QueryRunner {
 
   ClusterResources describeResources(QueryRequest request, List<WorkerStatus> workers) {
     long grantBytes = request.options().getGrantBytes();
+    CacheRatios cache =
+        request.options().usesBufferCache() ? combineCacheRatios(workers) : CacheRatios.NONE;
+    long cacheableBytes =
+        workers.stream().mapToLong(w -> MemoryPool.getCacheableBytes(w.memoryBytes())).sum();
     return new ClusterResources(
         workers.stream().map(w -> describe(w, grantBytes)).toList(),
         cpuSpeed.getTimeFactor(),
         workers.stream().mapToDouble(w -> w.rates().getSeekBytes()).average().orElse(0),
-        request.options().usesBufferCache() ? combineCacheRatios(workers) : CacheRatios.NONE);
+        cache,
+        Math.max(0, cacheableBytes - cache.estimateWorkingSetBytes()) / workers.size());
   }
 
   private static CacheRatios combineCacheRatios(List<WorkerStatus> workers) {

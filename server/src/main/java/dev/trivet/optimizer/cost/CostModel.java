@@ -33,6 +33,9 @@ public final class CostModel {
   /** A table this small fits in the memory that {@link #USABLE_MEMORY_FRACTION} leaves. */
   private static final double NEGLIGIBLE_MEMORY_FRACTION = 0.01;
 
+  /** The part of an evicted byte's read time that delays a query: journal/buffer-cache.md. */
+  private static final double EVICTION_DELAY_FRACTION = 0.1;
+
   private static final double UNEVEN_DISK_RATIO = 1.1;
   private static final double QUERY_LATENCY_SECONDS = 0.03;
   private static final double RECEIVER_NANOS_PER_ROW = 100;
@@ -43,6 +46,8 @@ public final class CostModel {
   private final Map<String, Worker> workers = new HashMap<>();
   private final Map<Integer, Tasks> firstTasks = new HashMap<>();
   private final Map<Integer, RoutePrediction> routes = new HashMap<>();
+  private final double spareMemoryBytes;
+  private final double evictionSecondsPerByte;
   private final double totalCpuCores;
   private final double cpuTimeFactor;
   private final int laneCount;
@@ -60,6 +65,8 @@ public final class CostModel {
     resources.workers().forEach(worker -> workers.put(worker.nodeId(), worker));
     totalCpuCores = resources.workers().stream().mapToDouble(Worker::cpuCores).sum();
     cpuTimeFactor = resources.cpuTimeFactor();
+    spareMemoryBytes = resources.spareMemoryBytes();
+    evictionSecondsPerByte = EVICTION_DELAY_FRACTION / findMedianRate(Worker::diskBytesPerSecond);
     laneCount = resources.workers().stream().mapToInt(Worker::laneCount).max().orElseThrow();
     memoryLimitBytes =
         USABLE_MEMORY_FRACTION
@@ -84,6 +91,11 @@ public final class CostModel {
   /** Returns the memory that a plan may use on each worker. */
   public double getMemoryLimitBytes() {
     return memoryLimitBytes;
+  }
+
+  /** Returns the time that queries lose if a plan of {@code peakBytes} evicts cached blocks. */
+  public double getEvictionSeconds(double peakBytes) {
+    return Math.max(0, peakBytes - spareMemoryBytes) * evictionSecondsPerByte;
   }
 
   /** Returns the most keys of a runtime filter, with room for estimation errors. */

@@ -41,6 +41,8 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
     double[] cpu = getRelativeRates(resources, Worker::cpuCores);
     double hashSeconds = Math.max(demand.getNetworkSeconds(), demand.cpuSeconds());
     double scanSeconds = Math.max(demand.diskSeconds(), hashSeconds);
+    // Buckets that move to their other replica miss its cache, and evict what it holds.
+    boolean isCacheInUse = resources.bufferCache().residentBytes() > 0;
     List<Double> scanWeights = new ArrayList<>();
     List<Double> hashWeights = new ArrayList<>();
     for (int index = 0; index < disk.length; index++) {
@@ -53,7 +55,7 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
       // gets no more than its rate: see journal/node-shares.md.
       scanWeights.add(
           quantize(
-              diskSeconds > MAX_HIDDEN_DISK_FRACTION * hashSeconds
+              isCacheInUse || diskSeconds > MAX_HIDDEN_DISK_FRACTION * hashSeconds
                   ? Math.min(scanWeight, disk[index])
                   : scanWeight));
     }

@@ -21,7 +21,7 @@ final class Frontier {
   private static final int MAX_FRUGAL_COUNT = 3;
   private static final int MAX_EXCHANGE_SOURCE_COUNT = 3;
 
-  private final double memoryPressureBytes;
+  private final SearchContext context;
   private final List<Entry> entries = new ArrayList<>();
   private List<Candidate> candidates = List.of();
   private List<Candidate> exchangeSources = List.of();
@@ -49,24 +49,21 @@ final class Frontier {
   }
 
   Frontier(SearchContext context) {
-    this(context.getMemoryPressureBytes());
-  }
-
-  private Frontier(double memoryPressureBytes) {
-    this.memoryPressureBytes = memoryPressureBytes;
+    this.context = context;
   }
 
   void add(Candidate candidate) {
     Cost cost = candidate.cost();
     Work open = cost.getOpenWork();
-    double startSeconds = cost.past().getSeconds();
+    double startSeconds =
+        cost.past().getSeconds() + context.model().getEvictionSeconds(cost.getQueryPeakBytes());
     Entry entry =
         new Entry(
             candidate,
             startSeconds + open.getElapsedSeconds(),
             startSeconds + open.getNetworkSeconds(),
             startSeconds + open.cpuSeconds(),
-            Math.max(cost.peakBytes(), memoryPressureBytes));
+            Math.max(cost.peakBytes(), context.getMemoryPressureBytes()));
     for (Entry kept : entries) {
       if (kept.dominates(entry)) {
         return;
@@ -120,7 +117,7 @@ final class Frontier {
   }
 
   Frontier map(UnaryOperator<Candidate> mapper) {
-    Frontier mapped = new Frontier(memoryPressureBytes);
+    Frontier mapped = new Frontier(context);
     candidates.forEach(candidate -> mapped.add(mapper.apply(candidate)));
     return mapped.trim();
   }

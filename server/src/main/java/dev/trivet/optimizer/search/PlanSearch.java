@@ -24,12 +24,18 @@ public final class PlanSearch {
    * The chosen plan and its prediction.
    *
    * @param corrections for each replicated join, what to assume if its build side exceeds its limit
+   * @param evictionSeconds what the plan's memory costs later scans
    */
   public record Result(
       QueryPlan plan,
       Prediction prediction,
       Map<Integer, RowCountCorrection> corrections,
-      PlanTrace trace) {}
+      PlanTrace trace,
+      double evictionSeconds) {
+    public double getCostSeconds() {
+      return prediction.seconds() + evictionSeconds;
+    }
+  }
 
   public PlanSearch(SearchContext context) {
     this.context = context;
@@ -77,7 +83,8 @@ public final class PlanSearch {
         plan,
         builder.createPrediction(result, model.getDeliverySeconds(result.size())),
         builder.getCorrections(),
-        builder.getTrace());
+        builder.getTrace(),
+        model.getEvictionSeconds((double) plan.memoryBytes()));
   }
 
   /**
