@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,12 @@ class MemoryPreemptionTest extends ClusterFixture {
       "SET trivet.disabled_optimizations = join_indexes; "
           + "SELECT count(*) FROM texts a JOIN texts b ON a.id % 64 = b.id % 64, generate_series(1, 100000) n "
           + "WHERE a.body || n < b.body";
+
+  private static final String FINITE_QUERY =
+      """
+                      SELECT count(*), sum(b.id), count(*) FILTER (WHERE b.body = repeat(md5((a.id + 1)::text), 8) AND a.body <> b.body)
+                      FROM (TABLE texts UNION ALL TABLE texts UNION ALL TABLE texts) a JOIN texts b ON a.id + 1 = b.id
+                      """;
 
   @Test
   void loadCompletesBesideAQueryThatFillsTheWorkers() throws Exception {
@@ -146,13 +153,7 @@ class MemoryPreemptionTest extends ClusterFixture {
               });
       reader.execute("SET trivet.node_shares = uniform; SET trivet.strategy = right_deep");
       CompletableFuture<List<String>> rows =
-          Futures.supplyAsync(
-              () ->
-                  reader.selectRows(
-                      """
-                      SELECT count(*), sum(b.id), count(*) FILTER (WHERE b.body = repeat(md5((a.id + 1)::text), 8) AND a.body <> b.body)
-                      FROM (TABLE texts UNION ALL TABLE texts UNION ALL TABLE texts) a JOIN texts b ON a.id + 1 = b.id
-                      """));
+          Futures.supplyAsync(() -> reader.selectRows(FINITE_QUERY));
       InProcessCluster.waitUntil(
           "the query holds two thirds of memory_bytes",
           () -> rows.isDone() || getReservedBytes("worker-0") > options.memoryBytes() * 2 / 3);
@@ -163,6 +164,49 @@ class MemoryPreemptionTest extends ClusterFixture {
 
       long idSum = 240_000L * 240_001 / 2 - 1;
       assertThat(rows.get()).containsExactly("719997|" + 3 * idSum + "|719997");
+    }
+  }
+
+  /** Bug 1200. worker-1 begins no attempt of the long query until the short one has ended. */
+  @Test
+  void preemptedQueryGetsItsMemoryBack() throws Exception {
+    InProcessOptions options = InProcessOptions.ofWorkers(2);
+    cluster = InProcessCluster.start(directory, options);
+    try (SqlClient client = new SqlClient(cluster.connect());
+        SqlClient reader = new SqlClient(cluster.connect())) {
+      client.execute(CREATE_TABLE);
+      CompletableFuture<Long> longQueryId = new CompletableFuture<>();
+      CompletableFuture<Void> shortQueryEnd = new CompletableFuture<>();
+      List<Boolean> reductions = new CopyOnWriteArrayList<>();
+      cluster
+          .getNode("worker-1")
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof RunFragment run) {
+                  longQueryId.complete(run.queryId());
+                  if (longQueryId.join() == run.queryId()) {
+                    reductions.add(run.options().memoryBytes() > 0);
+                    Futures.await(shortQueryEnd.copy());
+                  }
+                }
+              });
+      reader.execute("SET trivet.node_shares = uniform; SET trivet.strategy = right_deep");
+      reader.execute("SET trivet.disk_rate_factor = 0.001; SET trivet.link_rate_factor = 0.001");
+      CompletableFuture<List<String>> rows =
+          Futures.supplyAsync(() -> reader.selectRows(FINITE_QUERY));
+      try {
+        InProcessCluster.waitUntil(
+            "the query holds two thirds of memory_bytes",
+            () -> getReservedBytes("worker-0") > options.memoryBytes() * 2 / 3);
+        assertJoinDoesNotSpill(client, 160_000);
+      } finally {
+        shortQueryEnd.complete(null);
+      }
+
+      long idSum = 240_000L * 240_001 / 2 - 1;
+      assertThat(rows.get()).containsExactly("719997|" + 3 * idSum + "|719997");
+      assertThat(reductions).containsSubsequence(false, true, false);
     }
   }
 

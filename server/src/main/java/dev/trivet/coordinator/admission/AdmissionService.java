@@ -162,6 +162,11 @@ public final class AdmissionService implements AutoCloseable {
     return table.getLoad();
   }
 
+  /** Returns whether the running queries have planned more memory than there is. */
+  public synchronized boolean isMemoryOvercommitted() {
+    return table.isMemoryOvercommitted();
+  }
+
   /** Returns whether the latest reports list a running query besides {@code queryId}. */
   public synchronized boolean hasOtherRunningQueries(long queryId) {
     return table.hasOtherRunningQueries(queryId);

@@ -239,6 +239,10 @@ final class AdmissionTable {
         listLockHolderIds());
   }
 
+  boolean isMemoryOvercommitted() {
+    return sumRunningMemoryFractions(false) > 1;
+  }
+
   boolean hasOtherRunningQueries(long queryId) {
     return streamRunningEntries().anyMatch(entry -> entry.queryId != queryId);
   }
@@ -285,7 +289,10 @@ final class AdmissionTable {
                 > user.maxMemoryFraction());
   }
 
-  /** Stops at the first query that does not fit, so that smaller ones cannot starve it. */
+  /**
+   * A query passes one that does not fit only if it will also fit beside that one and all others
+   * between them, so that smaller queries cannot starve a large one.
+   */
   private Set<String> admitQueries(List<Entry> ordered) {
     Set<String> changedIds = new HashSet<>();
     long runningCount =
@@ -293,6 +300,8 @@ final class AdmissionTable {
             - ordered.stream().filter(Entry::isOverdue).limit(MAX_OVERDUE_COUNT).count();
     Set<Long> limitedUserIds = new HashSet<>();
     int aheadCount = 0;
+    // The queries from the first one that stays queued.
+    List<Demand> passedDemands = new ArrayList<>();
     for (Entry entry : ordered) {
       if (!entry.isAdmitted) {
         if (limitedUserIds.contains(entry.getUserId()) || exceedsUserLimits(entry)) {
@@ -301,12 +310,20 @@ final class AdmissionTable {
         }
         long preemptibleCount =
             ordered.stream().filter(entry::mayPreempt).limit(MAX_AHEAD_COUNT).count();
-        if (runningCount - preemptibleCount >= MAX_RUNNING_COUNT || !canAdmit(entry, aheadCount)) {
+        if (runningCount - preemptibleCount >= MAX_RUNNING_COUNT
+            || !entry.demand.mayPass(passedDemands)) {
           break;
+        }
+        if (!canAdmit(entry, aheadCount)) {
+          passedDemands.add(entry.demand);
+          continue;
         }
         entry.isAdmitted = true;
         runningCount++;
         changedIds.add(entry.coordinatorId);
+      }
+      if (!passedDemands.isEmpty()) {
+        passedDemands.add(entry.demand);
       }
       aheadCount++;
     }

@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.admission;
 
 import dev.trivet.optimizer.cost.Work;
+import java.util.List;
 
 /**
  * What a query's plan needs from the cluster.
@@ -38,6 +39,14 @@ public record Demand(
   /** Creates the demand of a plan whose own size is negligible. */
   public Demand(double memoryFraction, double predictedSeconds, Work work, boolean sharesFairly) {
     this(memoryFraction, predictedSeconds, work, sharesFairly, 0);
+  }
+
+  /** Returns whether the query may start before {@code others} without taking their memory. */
+  boolean mayPass(List<Demand> others) {
+    return others.isEmpty()
+        || (!sharesFairly
+            && !fitsInHeadroom()
+            && memoryFraction + others.stream().mapToDouble(Demand::memoryFraction).sum() <= 1);
   }
 
   /** Returns whether the query is admitted apart from the others, and reserves no memory. */

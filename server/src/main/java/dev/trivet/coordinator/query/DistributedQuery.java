@@ -118,6 +118,8 @@ final class DistributedQuery {
         case RunOutcome.Succeeded() -> {
           return new QueryResult(spool, plan, profiler.publishStatistics(spool.getRowCount()));
         }
+        case RunOutcome.Revised(OptimizedPlan revised) when revised.equals(plan) ->
+            continueWithRevision(revised, "the memory that it lost to another query is free");
         case RunOutcome.Revised(OptimizedPlan revised) ->
             continueWithRevision(revised, "the plan's row counts differ from their estimates");
         case RunOutcome.BroadcastExceeded(int joinId) ->

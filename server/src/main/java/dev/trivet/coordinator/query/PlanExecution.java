@@ -51,6 +51,7 @@ final class PlanExecution {
   private final List<Long> releasedAttemptIds = new ArrayList<>();
   private final SortedMap<Integer, FragmentCheckpoints> checkpoints = new TreeMap<>();
   private final List<Long> startedRangeIds = new ArrayList<>();
+  private final GrantRestoration restoration;
   private ExecutionOptions options;
   private OptimizedPlan optimized;
   private FragmentScheduler scheduler;
@@ -68,6 +69,7 @@ final class PlanExecution {
     this.queryId = queryId;
     this.profiler = profiler;
     options = request.options();
+    restoration = new GrantRestoration(() -> !runner.admission.isMemoryOvercommitted());
     optimized = plan;
     scheduler = new FragmentScheduler(plan.plan());
   }
@@ -87,9 +89,17 @@ final class PlanExecution {
     return Set.copyOf(nodeIds).size() < nodeIds.size();
   }
 
-  /** Has the operators of all later attempts spill beyond {@code grantBytes}. */
+  /** Has the operators of later attempts spill beyond {@code grantBytes}, until it is restored. */
   void limitGrant(long grantBytes) {
     options = options.limitGrant(grantBytes);
+    restoration.recordPreemption(runner.admission.hasOtherRunningQueries(queryId));
+  }
+
+  private boolean tryRestoreGrant(double runningSeconds) {
+    boolean isRestored =
+        restoration.tryRestoreGrant(runningSeconds, optimized.prediction().seconds());
+    options = isRestored ? request.options() : options;
+    return isRestored;
   }
 
   /** Runs on the admission thread. Workers that are contacted later get it with their fragment. */
@@ -227,9 +237,13 @@ final class PlanExecution {
                 request.settings(),
                 resources.workers(),
                 leaveWorker,
-                // The counters of a resumed attempt lack the committed ranges.
-                (progress, seconds) ->
-                    isResumed ? null : reviseDuringAttempt(fragment, progress, seconds)));
+                (progress, seconds) -> {
+                  if (tryRestoreGrant(seconds)) {
+                    return optimized;
+                  }
+                  // The counters of a resumed attempt lack the committed ranges.
+                  return isResumed ? null : reviseDuringAttempt(fragment, progress, seconds);
+                }));
     if (!(outcome instanceof RunOutcome.Succeeded)) {
       return outcome;
     }

@@ -136,6 +136,19 @@ class AdmissionTableTest {
   }
 
   @Test
+  void aQueryPassesABlockedOneOnlyWithinTheMemoryThatItLeaves() {
+    sendReport("a", createClaim(1, 0.5, 2));
+    sendReport("b", createClaim(2, 0.7, 3), createClaim(3, 0.2, 4), createClaim(4, 0.2, 5));
+    assertThat(listRunningIds("b")).containsExactly(3L);
+
+    table.scheduleQueries();
+    assertThat(listRunningIds("b")).containsExactly(3L);
+
+    sendReport("a");
+    assertThat(listRunningIds("b")).containsExactly(2L, 3L);
+  }
+
+  @Test
   void smallQueriesAndOneThatNeedsAllMemoryNeverWaitForEachOther() {
     sendReport("a", createClaim(1, 0.01, 0.1));
     sendReport("b", createClaim(2, 1, 100), createClaim(3, 1, 100));
