@@ -152,9 +152,20 @@ public sealed interface PlanNode {
    *
    * @param partial whether a group may be emitted several times, because a later aggregate merges
    *     them. A final aggregate without keys emits exactly one row, on task 0.
+   * @param mayBufferInput false if the input is expected to exceed the memory for radix partitions
    */
-  record Aggregate(PlanNode input, List<Column> keys, List<AggregateCall> calls, boolean partial)
+  record Aggregate(
+      PlanNode input,
+      List<Column> keys,
+      List<AggregateCall> calls,
+      boolean partial,
+      boolean mayBufferInput)
       implements Unary {
+    public Aggregate(
+        PlanNode input, List<Column> keys, List<AggregateCall> calls, boolean partial) {
+      this(input, keys, calls, partial, true);
+    }
+
     @Override
     public List<Column> outputs() {
       return Stream.concat(keys.stream(), calls.stream().map(AggregateCall::output)).toList();

@@ -126,7 +126,8 @@ final class PartialAggregation implements BatchSink {
     boolean isReducing = reduction >= ReductionPolicy.MIN_REDUCTION;
     boolean hasStaleGroups =
         table.states.getGroupCount() > previousGroupCount
-            && hasGroups(SMALL_TABLE_BATCH_COUNT)
+            // Without a buffer, memory is short, and each early flush repeats groups.
+            && (node.mayBufferInput() ? hasGroups(SMALL_TABLE_BATCH_COUNT) : isFull)
             && sample.isClustered(table.states.getGroupCount());
     if (!isFull && !hasStaleGroups && table.states.tryReserve(context.getBatchRowCount())) {
       return;
@@ -138,10 +139,11 @@ final class PartialAggregation implements BatchSink {
                 <= MAX_RUNS_PER_GROUP * (table.states.getGroupCount() - previousGroupCount) + 1;
     table.endPartition();
     int maxReduction = hasStrings ? MAX_PARTITIONED_STRING_REDUCTION : MAX_PARTITIONED_REDUCTION;
-    if (isFull ? reduction < maxReduction : !isReducing) {
+    boolean mayPartition = isFull && node.mayBufferInput();
+    if (mayPartition ? reduction < maxReduction : !isReducing) {
       hasHotKey = sample.hasHotKey();
       table.replaceStates();
-      chooseMode(isFull && reduction >= MIN_PARTITIONED_REDUCTION, rowCount);
+      chooseMode(mayPartition && reduction >= MIN_PARTITIONED_REDUCTION, rowCount);
     }
     sample.clear();
   }

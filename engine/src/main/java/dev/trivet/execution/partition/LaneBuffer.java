@@ -2,10 +2,13 @@ package dev.trivet.execution.partition;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Field;
+import dev.trivet.columnar.HeapFootprint;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowPacker;
+import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
 import java.util.ArrayDeque;
@@ -19,6 +22,7 @@ final class LaneBuffer {
   final KeyCounter keyCounter = new KeyCounter();
   final MemoryReservation memory;
 
+  private final List<DataType> types;
   private final RowLayout layout;
   private final OperatorContext context;
   private final KeyHasher hasher;
@@ -29,6 +33,7 @@ final class LaneBuffer {
   LaneBuffer(List<Field> fields, RowLayout layout, int[] keyIndexes, OperatorContext context) {
     this.layout = layout;
     this.context = context;
+    types = Field.getTypes(fields);
     hasher =
         new KeyHasher(
             Arrays.stream(keyIndexes).mapToObj(index -> fields.get(index).type()).toList(),
@@ -78,6 +83,45 @@ final class LaneBuffer {
     Batch lastRows = builder.getRows();
     reader.readRows(lastRows, 0, lastRows.rowCount());
     reader.flushRows();
+  }
+
+  /**
+   * Like {@link #drainRows}, but first bit-packs all rows, which frees about half of their memory.
+   * An aggregate whose first reservation is refused would spill nearly all of its input.
+   */
+  void compactAndDrainRows(BatchSink sink) {
+    Queue<byte[]> blocks = new ArrayDeque<>();
+    try (MemoryReservation blockMemory = context.createReservation()) {
+      drainRows(
+          new BatchSink() {
+            @Override
+            public void accept(Batch batch) {
+              byte[] block = BatchCodec.encode(types, batch);
+              if (blockMemory.tryResize(blockMemory.getBytes() + getBytes(block))) {
+                blocks.add(block);
+              } else {
+                drainBlocks(blocks, blockMemory, sink);
+                sink.accept(batch);
+              }
+            }
+
+            @Override
+            public void finish() {}
+          });
+      drainBlocks(blocks, blockMemory, sink);
+    }
+  }
+
+  private void drainBlocks(Queue<byte[]> blocks, MemoryReservation blockMemory, BatchSink sink) {
+    for (byte[] block; (block = blocks.poll()) != null; ) {
+      context.checkpoint();
+      blockMemory.resize(blockMemory.getBytes() - getBytes(block));
+      sink.accept(BatchCodec.decode(types, block));
+    }
+  }
+
+  private static long getBytes(byte[] block) {
+    return HeapFootprint.getArrayBytes(block.length, Byte.BYTES);
   }
 
   /** All rows of a task agree in the bits of their hashes that routed them to it. */

@@ -38,6 +38,7 @@ public final class PartitionedInput {
   private final AtomicLong reservedBytes = new AtomicLong();
 
   private volatile boolean isAbandoned;
+  private volatile boolean isMemoryShort;
   private volatile @Nullable PartitionRanges ranges;
 
   // Guarded by this.
@@ -145,7 +146,7 @@ public final class PartitionedInput {
       } else if (!bufferRows(batch)) {
         List<LaneBuffer> otherBuffers = abandonBuffers();
         drainOwnBuffer();
-        otherBuffers.forEach(other -> other.drainRows(fallback));
+        otherBuffers.forEach(this::drainBuffer);
       }
     }
 
@@ -156,7 +157,7 @@ public final class PartitionedInput {
       if (lastBuffer != null && !isAbandoned && !isSmall()) {
         lastBuffer.endRun();
       }
-      finishWriter(lastBuffer).forEach(abandoned -> abandoned.drainRows(fallback));
+      finishWriter(lastBuffer).forEach(this::drainBuffer);
       fallback.finish();
     }
 
@@ -187,16 +188,31 @@ public final class PartitionedInput {
     /** The plan has reserved only the operators' memory, so the excess displaces nothing. */
     private boolean tryReserveBytes(MemoryReservation memory, long bytes) {
       long growthBytes = bytes - memory.getBytes();
-      return growthBytes <= 0
-          || (reservedBytes.addAndGet(growthBytes) <= operatorBytes
-              ? memory.tryResize(bytes)
-              : memory.tryResizeOptional(bytes));
+      if (growthBytes <= 0) {
+        return true;
+      }
+      if (reservedBytes.addAndGet(growthBytes) > operatorBytes) {
+        return memory.tryResizeOptional(bytes);
+      }
+      if (memory.tryResize(bytes)) {
+        return true;
+      }
+      isMemoryShort = true;
+      return false;
     }
 
     private void drainOwnBuffer() {
       if (buffer != null) {
-        buffer.drainRows(fallback);
+        drainBuffer(buffer);
         buffer = null;
+      }
+    }
+
+    private void drainBuffer(LaneBuffer abandoned) {
+      if (isMemoryShort && groupBytes != HOLDS_ALL_ROWS) {
+        abandoned.compactAndDrainRows(fallback);
+      } else {
+        abandoned.drainRows(fallback);
       }
     }
   }

@@ -51,7 +51,8 @@ final class PartitionedOperators {
         && choices.allows(Choice.RADIX_PARTITIONS)
         && (choices.forces(Choice.RADIX_PARTITIONS)
             || holdsAllRows(node)
-            || !AggregationOperator.hasFewGroups(getKeyFields(node, fields)));
+            || (mayBufferInput(node)
+                && !AggregationOperator.hasFewGroups(getKeyFields(node, fields))));
   }
 
   static List<Column> getKeys(Unary node) {
@@ -80,6 +81,10 @@ final class PartitionedOperators {
         operator.finish();
       }
     };
+  }
+
+  private static boolean mayBufferInput(Unary node) {
+    return !(node instanceof Aggregate aggregate) || aggregate.mayBufferInput();
   }
 
   private static boolean holdsAllRows(Unary node) {

@@ -13,6 +13,7 @@ import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.LongVectorBuilder;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.TestOperatorContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -81,6 +83,38 @@ class PartitionedInputTest {
     assertThat(partitions).hasSizeGreaterThanOrEqualTo(minPartitionCount);
     assertThat(partitions.stream().mapToInt(Set::size).sum())
         .isEqualTo(minPartitionCount == 0 ? 0 : keyCount);
+    context.assertReleased();
+  }
+
+  @Test
+  void anOverflowingBufferLeavesMemoryForTheFallback() {
+    int batchRowCount = 512;
+    int rowCount = 400_000;
+    long memoryBytes = 4_000_000;
+    TestOperatorContext context = new TestOperatorContext(batchRowCount, memoryBytes);
+    Collector collector = new Collector(1, rowCount);
+    BatchSink fallback =
+        new BatchSink() {
+          @Override
+          public void accept(Batch batch) {
+            try (MemoryReservation table = context.createReservation()) {
+              assertThat(table.tryResize(memoryBytes / 3)).isTrue();
+            }
+            collector.accept(batch);
+          }
+
+          @Override
+          public void finish() {}
+        };
+
+    writeRows(
+        IntStream.range(0, rowCount).toArray(),
+        rowCount,
+        batchRowCount,
+        new PartitionedInput(FIELDS, new int[] {0}, 64, 1, context).openWriter(fallback));
+
+    assertThat(collector.rows).hasSize(rowCount);
+    assertThat(new HashSet<>(collector.rows)).hasSize(rowCount);
     context.assertReleased();
   }
 

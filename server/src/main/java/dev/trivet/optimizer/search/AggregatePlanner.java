@@ -35,6 +35,9 @@ final class AggregatePlanner {
   /** A larger table is partitioned, which costs about as much as the cache misses of this one. */
   private static final double MAX_TABLE_BYTES = 4 << 20;
 
+  /** Rows are buffered unless they exceed the free memory by more than an estimation error. */
+  private static final double MAX_BUFFER_OVERSIZE = 1.5;
+
   private final CostModel model;
   private final Aggregate aggregate;
   private final Estimate input;
@@ -105,13 +108,14 @@ final class AggregatePlanner {
    * judged by the groups of all lanes together, since a group's rows are usually stored together.
    */
   private Candidate aggregateLocally(Candidate candidate) {
+    boolean needsReduction = model.getLaneCount() > 1 || needsRunsCombined(candidate);
     boolean mayReduce =
         aggregate.keys().isEmpty()
             || hasComputedKey()
             || hasHotGroup(candidate)
             || outputSize.rowCount()
                 <= getMaxLocalGroupFraction(candidate) * candidate.size().rowCount();
-    if (split == null || model.getLaneCount() == 1 || !mayReduce) {
+    if (split == null || !needsReduction || !mayReduce) {
       return addFinalStep(candidate, /* isPartial= */ false);
     }
     int laneCount = countLanes(candidate);
@@ -127,9 +131,28 @@ final class AggregatePlanner {
   /** Many groups in no stored order are partitioned by either step, so one step suffices. */
   private double getMaxLocalGroupFraction(Candidate candidate) {
     return candidate.distribution().bucketLocal()
+            || needsRunsCombined(candidate)
             || outputSize.rowCount() <= MAX_CACHED_GROUP_COUNT * candidate.getTasks().taskCount()
         ? MAX_PARTIAL_OUTPUT_FRACTION
         : 1.0 / PartitionedInput.MAX_ROWS_PER_GROUP;
+  }
+
+  /** Returns whether the rows are too many to buffer, but those of a group are likely adjacent. */
+  private boolean needsRunsCombined(Candidate candidate) {
+    return !canBufferRows(candidate)
+        && candidate.distribution().keepsGroupsTogether(aggregate.keys())
+        && candidate.hasStoredOrder()
+        && outputSize.rowCount() > MAX_CACHED_GROUP_COUNT * candidate.getTasks().taskCount();
+  }
+
+  /** A buffer that overflows has evicted the buffer cache, and leaves the hash table no memory. */
+  private boolean canBufferRows(Candidate candidate) {
+    RowSize rows = candidate.size();
+    double rowBytes =
+        Math.ceil(rows.packedBits() / Long.SIZE) * Long.BYTES + rows.stringBytes() + 1;
+    return candidate.distribution().bucketLocal()
+        || rows.rowCount() * rowBytes * candidate.getTasks().memoryFactor()
+            <= MAX_BUFFER_OVERSIZE * (model.getMemoryLimitBytes() - candidate.cost().heldBytes());
   }
 
   private void addExchanged(Candidate candidate, List<List<Column>> keyLists, boolean isPartial) {
@@ -197,8 +220,9 @@ final class AggregatePlanner {
     List<Column> outputs =
         PlanNodes.concat(aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
     RowSize partialSize = input.getSize(outputs).withRowCount(laneGroupCount * laneCount);
+    boolean combinesRuns = needsRunsCombined(candidate);
     double tableGroupCount =
-        output.bucketLocal()
+        output.bucketLocal() || combinesRuns
             ? Math.min(
                 ReductionPolicy.MAX_GROUP_COUNT,
                 laneGroupCount * tasks.taskCount() / model.getBucketCount())
@@ -218,7 +242,9 @@ final class AggregatePlanner {
         tasks.getCpuWork(getAggregationNanos(candidate.size(), partialSize, laneCount, calls));
     return new Candidate(
         new Step.Operator(
-            candidate, node -> new Aggregate(node, aggregate.keys(), calls, true), false),
+            candidate,
+            node -> new Aggregate(node, aggregate.keys(), calls, true, !combinesRuns),
+            false),
         partialSize,
         output,
         candidate.cost().addStage(work, workerBytes * residentFraction),
@@ -252,7 +278,7 @@ final class AggregatePlanner {
     UnaryOperator<PlanNode> factory =
         node ->
             PlanNodes.defineColumns(
-                new Aggregate(node, aggregate.keys(), calls, false),
+                new Aggregate(node, aggregate.keys(), calls, false, canBufferRows(candidate)),
                 aggregate.outputs(),
                 definitions);
     Distribution distribution = candidate.distribution();

@@ -139,6 +139,18 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
     return new Candidate(read, actualSize, distribution, readCost, new BitSet());
   }
 
+  /** Returns whether the rows are still on the task that scanned them, and roughly in its order. */
+  boolean hasStoredOrder() {
+    return switch (step) {
+      case Step.Source source -> source.node() instanceof PlanNode.Scan;
+      case Step.Operator operator -> !sourceIds.isEmpty() && operator.input().hasStoredOrder();
+      case Step.HashJoin join -> join.probe().hasStoredOrder();
+      case Step.Transfer transfer ->
+          transfer.routing() instanceof Routing.Lookup && transfer.input().hasStoredOrder();
+      case Step.Materialize _, Step.Concatenate _ -> false;
+    };
+  }
+
   /** Returns this candidate without its last step, if that is an exchange. */
   Candidate skipTransfer() {
     return step instanceof Step.Transfer transfer ? transfer.input() : this;

@@ -51,7 +51,12 @@ public final class PlanTraversal {
       case Project project -> new Project(input, project.outputs(), project.expressions());
       case Expand expand -> new Expand(input, expand.outputs(), expand.projections());
       case Aggregate aggregate ->
-          new Aggregate(input, aggregate.keys(), aggregate.calls(), aggregate.partial());
+          new Aggregate(
+              input,
+              aggregate.keys(),
+              aggregate.calls(),
+              aggregate.partial(),
+              aggregate.mayBufferInput());
       case Window window ->
           new Window(
               input, window.partitionKeys(), window.order(), window.calls(), window.rankLimit());
