@@ -12,6 +12,7 @@ import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.io.Futures;
 import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.incremental.CoveringViews;
 import dev.trivet.optimizer.incremental.MergeablePlan;
 import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.plan.PlanNode;
@@ -106,9 +107,26 @@ public final class CachedQuery {
       return Reuse.HIT;
     }
     List<CachedState> states = chooseStates();
-    return !states.isEmpty() && states.stream().allMatch(CachedState::isReusable)
-        ? Reuse.INCREMENTAL
-        : Reuse.MISS;
+    if (areReusable(states)) {
+      return Reuse.INCREMENTAL;
+    }
+    return useCoveringViews(_ -> Reuse.VIEW).orElse(Reuse.MISS);
+  }
+
+  private static boolean areReusable(List<CachedState> states) {
+    return !states.isEmpty() && states.stream().allMatch(CachedState::isReusable);
+  }
+
+  /** A view may evaluate appended rows that the query omits, so their errors do not count. */
+  private <T> Optional<T> useCoveringViews(Function<MergeablePlan.Delta, T> action) {
+    try {
+      return new CoveringViews(query.allocator(), snapshot, environment.viewBinder())
+          .rewritePlan(plan)
+          .map(action);
+    } catch (TrivetException error) {
+      checkDependsOnPlan(error);
+      return Optional.empty();
+    }
   }
 
   private static boolean isCommitted(TableWatermark watermark, CatalogState committedState) {
@@ -152,6 +170,17 @@ public final class CachedQuery {
 
   private Optional<QueryResult> runFromStates() {
     List<CachedState> states = chooseStates();
+    if (!areReusable(states)) {
+      Optional<QueryResult> result =
+          useCoveringViews(
+              covered ->
+                  environment.runPlan(
+                      covered.statePlan(), query.resultColumns(), covered.snapshot()));
+      if (result.isPresent()) {
+        reuse = Reuse.VIEW;
+        return result;
+      }
+    }
     if (states.isEmpty() || !isWorthKeeping(states)) {
       return Optional.empty();
     }

@@ -2,6 +2,7 @@ package dev.trivet.reuse;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableWatermark;
 import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.coordinator.query.QueryRequest;
@@ -14,6 +15,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.sql.binder.BoundQuery;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,12 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param committedState the state of the request's snapshot without uncommitted changes
  * @param runner runs a request with no help from the cache
+ * @param viewBinder binds the query of a materialized view, unless that fails
  */
 public record QueryEnvironment(
     ResultCache cache,
     QueryRequest request,
     CatalogState committedState,
-    Function<QueryRequest, QueryResult> runner) {
+    Function<QueryRequest, QueryResult> runner,
+    Function<Table, Optional<BoundQuery>> viewBinder) {
 
   List<TableWatermark> listWatermarks(PlanNode plan) {
     return AppendedRows.listWatermarks(plan, request.snapshot());

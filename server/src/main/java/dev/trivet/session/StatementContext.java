@@ -327,6 +327,11 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return analyzeView(() -> createBinder().getViewTypes(view));
   }
 
+  /** Checks no privilege, and has no effect on this statement's settings. */
+  public Optional<BoundQuery> bindMaterializedQuery(Table view) {
+    return analyzeView(() -> withOwnerOf(view).createBinder().forDescription().bindRefresh(view));
+  }
+
   public String formatViewDefinition(View view) {
     return analyzeView(new ViewAnalyzer(getSnapshot(), this, view)::formatDefinition)
         .orElse(view.sql());

@@ -7,6 +7,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -35,12 +36,34 @@ class MaterializedViewTest extends LoadFixture {
           "SELECT (SELECT sum(100 / (k + 1)) FROM fact) AS a, (SELECT max(weight) FROM dim) AS b",
           "SELECT sum(total) AS total, count(*) AS n FROM m0",
           "SELECT name, sum(product) AS total FROM m6 GROUP BY name",
+          "SELECT fact.k, day, sum(v), count(*) FROM fact JOIN dim ON fact.k = dim.k WHERE v > 2 GROUP BY 1, 2",
           "SELECT k, stddev(v) AS spread, sum(v / 3) AS thirds, bool_or(v > 9) AS has_large, avg(day::timestamp - timestamp '2025-01-01') AS age FROM fact GROUP BY k",
           "SELECT name, total FROM dim JOIN (SELECT k - 1 AS k, sum(100 / k) AS total FROM fact GROUP BY k) t USING (k)");
+
+  /** Each may be derived from the state of one of {@link #QUERIES}. A number replaces "#". */
+  private static final List<String> COVERED_QUERIES =
+      List.of(
+          "SELECT count(*), sum(v), avg(v), min(s) FROM fact WHERE k > # * 2",
+          "SELECT k % 3, count(*), count(DISTINCT k) FROM fact WHERE k IS DISTINCT FROM # GROUP BY 1",
+          "SELECT name, avg(v), count(*) FROM dim, fact WHERE dim.k = fact.k AND weight <> # GROUP BY name",
+          "SELECT max(day), sum(v * weight) FROM named WHERE name <> 'n#'",
+          "SELECT day, sum(v), count(*) FROM dim JOIN fact ON dim.k = fact.k WHERE v > 2 AND dim.k < # GROUP BY day");
+
+  /** Each differs from a covered query in one way that makes a state insufficient. */
+  private static final List<String> SIMILAR_QUERIES =
+      List.of(
+          "SELECT k, count(*) FROM fact WHERE id > # GROUP BY k",
+          "SELECT k, max(s), count(*) FILTER (WHERE v > #) FROM fact GROUP BY k",
+          "SELECT day, sum(v) FROM fact WHERE v > 2 AND k < # GROUP BY day",
+          "SELECT day, sum(v) FROM fact JOIN dim USING (k) WHERE k < # GROUP BY day",
+          "SELECT day, sum(v) FROM fact JOIN dim ON fact.k = weight WHERE v > 2 AND fact.k < # GROUP BY day",
+          "SELECT day, sum(v) FROM fact LEFT JOIN dim USING (k) WHERE v > 2 AND k < # GROUP BY day",
+          "SELECT name, sum(weight), count(*) FROM fact JOIN dim USING (k) WHERE k < # GROUP BY name");
 
   private final Random random = new Random(SEED);
   private final Map<Integer, List<String>> expectedRows = new HashMap<>();
   private final Set<String> usedMethods = new TreeSet<>();
+  private final Set<String> rewrittenQueries = new HashSet<>();
   private int nextId;
   private int addedColumnCount;
 
@@ -86,7 +109,9 @@ class MaterializedViewTest extends LoadFixture {
             "m7|merge",
             "m8|merge",
             "m12|merge",
-            "m13|merge");
+            "m13|merge",
+            "m14|merge");
+    assertThat(rewrittenQueries).containsExactlyInAnyOrderElementsOf(COVERED_QUERIES);
   }
 
   @Test
@@ -144,6 +169,15 @@ class MaterializedViewTest extends LoadFixture {
       first.assertError("UNDROP TABLE noise", "42P01");
       first.assertError("SELECT * FROM m FOR SYSTEM_TIME AS OF now()", "42809");
 
+      first.execute("CREATE ROLE reader; GRANT SELECT ON m TO reader");
+      first.assertError("SET ROLE reader; SELECT count(*) FROM t", "42501");
+      first.execute(
+          "CREATE MATERIALIZED VIEW ratio AS SELECT id, count(*), sum(6 / id) FROM t GROUP BY id");
+      first.execute("INSERT INTO t VALUES (0)");
+      first.assertRows("SELECT sum(6 / id), count(*) FROM t WHERE id = 2", "3|1");
+      first.assertRows("SELECT sum(6 / id), count(*) FROM t WHERE id = 9", "null|0");
+      first.assertRows("SELECT count(*) FROM t WHERE id < 3", "2");
+
       first.execute("BEGIN; DROP TABLE u CASCADE");
       second.execute("CREATE MATERIALIZED VIEW pair AS SELECT * FROM t NATURAL JOIN u");
       first.assertError("COMMIT", "40001");
@@ -199,6 +233,8 @@ class MaterializedViewTest extends LoadFixture {
   private void runSteps(SqlClient client) throws SQLException {
     for (int step = 0; step < STEP_COUNT; step++) {
       Map<Integer, List<String>> committedRows = Map.copyOf(expectedRows);
+      compareQuery(client, COVERED_QUERIES);
+      compareQuery(client, SIMILAR_QUERIES);
       boolean hasBlock = random.nextInt(4) == 0;
       if (hasBlock) {
         client.execute(random.nextBoolean() ? "BEGIN" : "BEGIN ISOLATION LEVEL REPEATABLE READ");
@@ -228,6 +264,17 @@ class MaterializedViewTest extends LoadFixture {
                 + "'"));
     expectedRows.put(index, selectWithoutReuse(client, QUERIES.get(index)));
     assertView(client, index);
+  }
+
+  private void compareQuery(SqlClient client, List<String> templates) throws SQLException {
+    String template = templates.get(random.nextInt(templates.size()));
+    String sql = template.replace("#", Integer.toString(random.nextInt(12)));
+    if (client.selectRows("EXPLAIN " + sql).getLast().startsWith("Result cache: view")) {
+      rewrittenQueries.add(template);
+    }
+    assertThat(client.selectRows(sql))
+        .as(sql)
+        .containsExactlyInAnyOrderElementsOf(selectWithoutReuse(client, sql));
   }
 
   private void assertView(SqlClient client, int index) {

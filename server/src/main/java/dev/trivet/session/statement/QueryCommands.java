@@ -64,7 +64,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
             session.getServices().resultCache(),
             createRequest(query, null),
             session.transaction().getTransaction().getCommittedState(),
-            request -> runRequest(context, request)));
+            request -> runRequest(context, request),
+            context::bindMaterializedQuery));
   }
 
   private ResultRows runCachedQuery(BoundQuery query, CachedQuery cached) {
