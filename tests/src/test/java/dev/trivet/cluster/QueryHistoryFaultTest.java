@@ -3,6 +3,7 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Table;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
@@ -134,6 +135,30 @@ class QueryHistoryFaultTest extends ClusterFixture {
                           .values())
                   .stream()
                   .allMatch(inventory -> inventory.loads().isEmpty()));
+    }
+  }
+
+  @Test
+  void readsATableWithOtherColumnsAndWritesToANewOne() throws SQLException {
+    startCluster(1, 2);
+    runMarker("coordinator-0");
+    assertHistoryIsComplete();
+    Table table = getHistoryTable();
+    cluster
+        .getCoordinator("coordinator-0")
+        .getCatalog()
+        .commitChanges(
+            List.of(
+                new Change.DropColumn(table.id(), table.getColumnNames().indexOf("role_name"))));
+
+    runMarker("coordinator-0");
+
+    assertHistoryIsComplete();
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.assertRows(
+          MARKERS.replace("SELECT query", "SELECT role_name") + " ORDER BY query_id",
+          "null",
+          "trivet");
     }
   }
 

@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The internal tables of {@code system.query_history}, oldest first. Only the last one takes rows,
- * so old rows are removed by a drop, which reads and writes no file.
+ * The internal tables of {@code system.query_history}, oldest first. Only the last with this
+ * release's columns takes rows, so old rows are removed by a drop, which reads and writes no file.
  *
  * @param nowMicros the time at which the retention ends
  */
@@ -77,7 +77,10 @@ record HistoryTables(List<Table> tables, HistorySettings settings, long nowMicro
 
   /** Returns the table for the next batch, or nothing if that needs a new one. */
   Optional<Table> findOpenTable() {
-    return tables.reversed().stream().findFirst().filter(table -> !isFull(table));
+    return tables.reversed().stream()
+        .filter(table -> table.layout().equals(createLayout()))
+        .findFirst()
+        .filter(table -> !isFull(table));
   }
 
   /** Coordinators that need a new table at the same time choose the same name, so one succeeds. */

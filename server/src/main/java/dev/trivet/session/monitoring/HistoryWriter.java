@@ -109,10 +109,7 @@ final class HistoryWriter {
       transaction.commit();
       return table;
     } catch (TrivetException error) {
-      return readTables().tables().stream()
-          .filter(table -> table.name().equals(tables.getNextName()))
-          .findAny()
-          .orElseThrow(() -> error);
+      return readTables().findOpenTable().orElseThrow(() -> error);
     }
   }
 

@@ -77,7 +77,7 @@ final class RelationBinder {
             .virtualTables()
             .findStoredRows(schema, name.name())
             .filter(rows -> context.needsVirtualRows() && !rows.tables().isEmpty())
-            .map(new StoredRowsBinder(context)::bindRows)
+            .map(new StoredRowsBinder(context, table)::bindRows)
             .orElseGet(() -> bindVirtualTable(table, name.name().equals("pg_settings"))),
         new NameBinding(name, schema, null, reader, new HashSet<>()));
   }

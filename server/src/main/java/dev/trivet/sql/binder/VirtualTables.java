@@ -38,9 +38,7 @@ public interface VirtualTables {
     return Optional.empty();
   }
 
-  /**
-   * The rows of {@code tables}, which have the system table's columns, that meet all conditions.
-   */
+  /** The rows of {@code tables}, whose columns match by name and type, that meet all conditions. */
   record StoredRows(List<Table> tables, List<RowCondition> conditions) {}
 
   /** Compares a column with {@code value}. */
