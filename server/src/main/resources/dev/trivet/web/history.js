@@ -6,20 +6,20 @@ import { formatBytes, formatCount, formatDuration } from "./operators.js";
 /** The server sends one more row if there is a next page. */
 const PAGE_ROW_COUNT = 100;
 
-const formatNumber = (format) => (text) => (text === undefined ? "" : format(Number(text)));
+const createNumberColumn = (name, heading, format) => ({
+  name, heading, className: "number", format: (text) => (text === undefined ? "" : format(Number(text))),
+});
 const COLUMNS = [
   { name: "start_time", heading: "Start (UTC)", className: "time", format: (text) => text.slice(0, 19) },
   { name: "user_name", heading: "User", className: "user", format: String, firstOrder: "asc" },
   { name: "state", heading: "State", className: "state", format: String, firstOrder: "asc" },
-  ...[
-    ["elapsed_seconds", "Elapsed", formatDuration],
-    ["queued_seconds", "Queued", formatDuration],
-    ["cpu_seconds", "CPU", formatDuration],
-    ["disk_bytes", "Disk", formatBytes],
-    ["sent_bytes", "Sent", formatBytes],
-    ["peak_memory_bytes", "Memory", formatBytes],
-    ["row_count", "Rows", formatCount],
-  ].map(([name, heading, format]) => ({ name, heading, className: "number", format: formatNumber(format) })),
+  createNumberColumn("elapsed_seconds", "Elapsed", formatDuration),
+  createNumberColumn("queued_seconds", "Queued", formatDuration),
+  createNumberColumn("cpu_seconds", "CPU", formatDuration),
+  createNumberColumn("disk_bytes", "Disk", formatBytes),
+  createNumberColumn("sent_bytes", "Sent", formatBytes),
+  createNumberColumn("peak_memory_bytes", "Memory", formatBytes),
+  createNumberColumn("row_count", "Rows", formatCount),
 ];
 
 const search = new URLSearchParams(location.search);
@@ -39,7 +39,8 @@ async function showRows(element, parameters, render) {
     if (!response.ok) throw new Error(await response.text());
     element.replaceChildren(...render(await response.json()).filter(Boolean));
   } catch (error) {
-    element.replaceChildren(createElement("p", { className: "error" }, `The search failed: ${error.message}`));
+    const message = error instanceof Error ? error.message : error;
+    element.replaceChildren(createElement("p", { className: "error" }, `The search failed: ${message}`));
   }
 }
 
