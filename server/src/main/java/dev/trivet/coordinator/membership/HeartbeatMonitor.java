@@ -281,10 +281,12 @@ final class HeartbeatMonitor implements Membership {
   synchronized void admitWorker(WorkerDescription worker, NodeRates rates) {
     WorkerEntry entry = workers.get(worker.address().nodeId());
     if (entry != null && entry.description.equals(worker) && entry.isConnected()) {
+      if (entry.phase != Phase.ADMITTED) {
+        LOG.info(
+            "worker {} is up: {} of {} workers", entry.getNodeId(), admittedCount + 1, workerCount);
+      }
       entry.phase = Phase.ADMITTED;
       entry.rates = rates;
-      LOG.info(
-          "worker {} is up: {} of {} workers", entry.getNodeId(), admittedCount + 1, workerCount);
     }
     updateStability();
   }
