@@ -20,10 +20,12 @@ public final class AnswerVerifier {
   private static final double RELATIVE_TOLERANCE = 1e-9;
 
   private final Answer expected;
+  private final List<List<@Nullable String>> sortedExpectedRows;
   private final List<Integer> orderColumns;
 
   public AnswerVerifier(String sql, Answer expected) {
     this.expected = expected;
+    sortedExpectedRows = sortRows(expected);
     orderColumns = findOrderColumns(sql, expected.columnNames());
   }
 
@@ -38,7 +40,7 @@ public final class AnswerVerifier {
           "expected " + expected.rows().size() + " rows, got " + actual.rows().size());
     }
     List<Integer> allColumns = IntStream.range(0, expected.columnNames().size()).boxed().toList();
-    return compareRows("sorted row", sortRows(expected), sortRows(actual), allColumns)
+    return compareRows("sorted row", sortedExpectedRows, sortRows(actual), allColumns)
         .or(() -> compareRows("order at row", expected.rows(), actual.rows(), orderColumns));
   }
 
@@ -88,7 +90,9 @@ public final class AnswerVerifier {
                 row -> row.get(column), Comparator.nullsFirst(String::compareTo));
       }
     }
-    return answer.rows().stream().sorted(exactOrder.thenComparing(approximateOrder)).toList();
+    return answer.rows().parallelStream()
+        .sorted(exactOrder.thenComparing(approximateOrder))
+        .toList();
   }
 
   /** Returns the leading ORDER BY keys that are result columns. Later keys cannot be checked. */

@@ -20,6 +20,8 @@ public record PartialResults(SiltmarkWorkload workload, Path directory) {
   void writeResults(WeekRange range, Dataset rangeDataset, List<Query> queries)
       throws IOException, SQLException {
     try (Connection duckDb = rangeDataset.openDuckDb()) {
+      // DuckDB's own order takes 16 GB for a variant of q11, and the written one 3 GB.
+      Jdbc.execute(duckDb, "SET disabled_optimizers = 'join_order'");
       QueryMerge.setVariables(duckDb);
       for (Query query : queries) {
         FileCache.createOnce(
