@@ -13,6 +13,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -64,12 +65,28 @@ final class ExpressionDomains {
   Domain inferUnion(List<Expression> alternatives) {
     Domain union = null;
     boolean hasNull = false;
+    // One union for each string would sort the values again and again.
+    Set<Bytes> strings = new LinkedHashSet<>();
     for (Expression alternative : alternatives) {
       if (alternative instanceof Constant constant && constant.isNull()) {
         hasNull = true;
+      } else if (alternative instanceof Constant(DataType type, Long _, Bytes value)
+          && value != null
+          && type.isString()) {
+        strings.add(value);
       } else {
         union = union == null ? infer(alternative) : union.union(infer(alternative));
       }
+    }
+    if (!strings.isEmpty()) {
+      // A pattern needs no order.
+      Domain listed =
+          Domain.ofValues(
+              false,
+              strings.size() > Domain.MAX_VALUE_COUNT
+                  ? List.copyOf(strings)
+                  : strings.stream().sorted().toList());
+      union = union == null ? listed : union.union(listed);
     }
     if (union == null) {
       return infer(alternatives.getFirst());
