@@ -45,12 +45,14 @@ public final class CachedQuery {
   private final PlanNode plan;
   private final ResultCache.Key key;
   private final List<TableWatermark> watermarks;
+  private final Estimator estimator;
   private Reuse reuse = Reuse.MISS;
 
   private CachedQuery(QueryEnvironment environment) {
     this.environment = environment;
     snapshot = environment.request().snapshot();
     query = environment.request().query();
+    estimator = new Estimator(snapshot, List.of());
     plan = Rewriter.normalize(query.root(), query.resultColumns());
     key = environment.createKey(plan, query.resultColumns(), false);
     watermarks = environment.listWatermarks(plan);
@@ -207,14 +209,15 @@ public final class CachedQuery {
   }
 
   /**
-   * One aggregate over all scans costs the same with a state as without. Other states may cost
-   * more, so a query gets them only once it has been repeated after a change.
+   * One small aggregate over all scans costs the same with a state as without. Other states may
+   * cost more, so a query gets them only once it has been repeated after a change.
    */
   private boolean isWorthKeeping(List<CachedState> states) {
     return environment.findEntry(key) != null
         || (states.size() == 1
             && states.getFirst().getSubplan().getNode() instanceof Aggregate
             && coverAllScans(states)
+            && states.getFirst().isExpectedToBeNegligible(estimator)
             && watermarks.stream()
                 .anyMatch(
                     watermark ->
@@ -223,18 +226,15 @@ public final class CachedQuery {
   }
 
   private List<CachedState> chooseStates() {
-    Estimator estimator = new Estimator(snapshot, List.of());
     long maxValueCount = environment.cache().getMaxEntryBytes() / BYTES_PER_STATE_VALUE;
-    List<CachedState> states = findStates(estimator, maxValueCount);
+    List<CachedState> states = findStates(maxValueCount);
     if (!states.isEmpty() && !coverAllScans(states)) {
-      states =
-          findStates(
-              estimator, Math.min(maxValueCount, MAX_DISTRIBUTED_VALUE_COUNT / states.size()));
+      states = findStates(Math.min(maxValueCount, MAX_DISTRIBUTED_VALUE_COUNT / states.size()));
     }
     return states.size() <= MAX_STATE_COUNT ? states : List.of();
   }
 
-  private List<CachedState> findStates(Estimator estimator, long maxValueCount) {
+  private List<CachedState> findStates(long maxValueCount) {
     Map<MergeablePlan, CachedState> candidates = new HashMap<>();
     Function<MergeablePlan, CachedState> getState =
         subplan ->

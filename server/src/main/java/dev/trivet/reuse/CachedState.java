@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one subplan of a statement. */
 final class CachedState {
+  /** What merging and finishing a state cost the coordinator: see journal/result-reuse.md. */
+  private static final double SECONDS_PER_VALUE = 2e-6;
+
+  /** A state up to this size costs about as much as starting a query on the workers. */
+  private static final int MAX_NEGLIGIBLE_VALUE_COUNT = 10_000;
+
   private final QueryEnvironment environment;
   private final CatalogSnapshot snapshot;
   private final MergeablePlan subplan;
@@ -53,6 +59,11 @@ final class CachedState {
     return 2 * estimator.estimate(subplan.getStatePlan()).rowCount() <= (double) maxRowCount;
   }
 
+  boolean isExpectedToBeNegligible(Estimator estimator) {
+    return countValues(estimator.estimate(subplan.getStatePlan()).rowCount())
+        <= MAX_NEGLIGIBLE_VALUE_COUNT;
+  }
+
   boolean isReusable() {
     CacheEntry entry = environment.findEntry(key);
     return entry != null
@@ -83,7 +94,7 @@ final class CachedState {
             ? null
             : subplan.planDelta(entry.watermarks(), snapshot).orElse(null);
     if (entry == null || oldRows == null || delta == null) {
-      return runStatePlan(subplan.getStatePlan(), snapshot);
+      return computeFromTables();
     }
     isReused = true;
     if (entry.watermarks().equals(watermarks)) {
@@ -103,14 +114,36 @@ final class CachedState {
             snapshot);
   }
 
-  private @Nullable StoredRows runStatePlan(PlanNode plan, CatalogSnapshot planSnapshot) {
-    try (QueryResult result = environment.runPlan(limitRows(plan), plan.outputs(), planSnapshot)) {
-      long maxBytes =
-          maxRowCount * Math.max(1, plan.outputs().size()) * CachedQuery.BYTES_PER_STATE_VALUE;
-      return result.getRowCount() > maxRowCount
-          ? null
-          : StoredRows.copyResult(result, plan.outputs(), maxBytes);
+  /** Also returns null if an update of the state would take longer than this computation. */
+  private @Nullable StoredRows computeFromTables() {
+    try (QueryResult result = runLimitedPlan(subplan.getStatePlan(), snapshot)) {
+      double maxValueCount =
+          Math.max(
+              MAX_NEGLIGIBLE_VALUE_COUNT,
+              result.getPlan().prediction().seconds() / SECONDS_PER_VALUE);
+      return countValues((double) result.getRowCount()) > maxValueCount ? null : copyRows(result);
     }
+  }
+
+  private @Nullable StoredRows runStatePlan(PlanNode plan, CatalogSnapshot planSnapshot) {
+    try (QueryResult result = runLimitedPlan(plan, planSnapshot)) {
+      return copyRows(result);
+    }
+  }
+
+  private QueryResult runLimitedPlan(PlanNode plan, CatalogSnapshot planSnapshot) {
+    return environment.runPlan(limitRows(plan), plan.outputs(), planSnapshot);
+  }
+
+  private @Nullable StoredRows copyRows(QueryResult result) {
+    long maxBytes = (long) (countValues((double) maxRowCount) * CachedQuery.BYTES_PER_STATE_VALUE);
+    return result.getRowCount() > maxRowCount
+        ? null
+        : StoredRows.copyResult(result, subplan.getStatePlan().outputs(), maxBytes);
+  }
+
+  private double countValues(double rowCount) {
+    return rowCount * Math.max(1, subplan.getStatePlan().outputs().size());
   }
 
   private PlanNode limitRows(PlanNode plan) {

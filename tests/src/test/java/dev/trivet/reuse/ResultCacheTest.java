@@ -86,6 +86,7 @@ class ResultCacheTest {
     client.assertReuse("SELECT count(*) FROM t WHERE random() < 2", null);
     client.assertReuse("SELECT count(clock_timestamp()) FROM t", null);
     client.assertReuse("SELECT count(*) FROM t, system.nodes", null);
+    client.assertReuse("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF now()", null);
     sql.execute("BEGIN; INSERT INTO t VALUES (11)");
     client.assertReuse(TOTALS, null);
     sql.execute("ROLLBACK; SET trivet.runtime_filters = off");

@@ -8,25 +8,23 @@ import dev.trivet.catalog.TableWatermark;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.BatchCodec;
-import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.Plans;
 import dev.trivet.storage.statistics.TableStatistics;
-import dev.trivet.storage.table.HiddenColumn;
+import dev.trivet.storage.table.OriginFilter;
 import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -40,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits a table into the rows appended since a watermark and the old ones. Each part is an
  * internal table with the loads that store its rows. If compaction has put both kinds into one
- * load, a filter on {@link HiddenColumn#ORIGIN_ID} separates them.
+ * load, an {@link OriginFilter} separates them.
  */
 public final class AppendedRows {
   private final Table table;
@@ -101,40 +99,42 @@ public final class AppendedRows {
    * inference lets the scans of joined tables skip pages.
    */
   Scan selectNewRows(Scan scan, ColumnAllocator allocator) {
-    List<ScanColumn> columns = new ArrayList<>();
-    List<Expression> conjuncts = new ArrayList<>();
-    if (hasMixedLoad()) {
-      columns.add(createOriginColumn(allocator));
-      conjuncts.add(createOriginTest(columns.getFirst()));
+    List<ScanColumn> columns = new ArrayList<>(scan.columns());
+    for (int index : ranges.keySet()) {
+      // The ranges also skip the old pages of a merged load, which its origin filter does not.
+      if (!unmixedLoadIds.containsAll(storedLoadIds)
+          && columns.stream().noneMatch(column -> column.storageIndex() == index)) {
+        TableLayout.ColumnLayout layout = table.layout().columns().get(index);
+        columns.add(
+            new ScanColumn(
+                allocator.allocate(layout.name(), layout.type()),
+                index,
+                table.statistics().columns().get(index).domain()));
+      }
     }
-    for (ScanColumn column : scan.columns()) {
-      columns.add(column);
+    List<Expression> conjuncts = new ArrayList<>();
+    for (ScanColumn column : columns) {
       ColumnRange range = findRange(column);
       if (range != null) {
         conjuncts.add(createComparison(">=", column.column(), range.minimum()));
         conjuncts.add(createComparison("<=", column.column(), range.maximum()));
       }
     }
-    return restrictScan(
-        scan,
-        internalTables.computeIfAbsent(-2 * table.id(), this::createNewTable),
+    conjuncts.addAll(Expressions.splitConjuncts(scan.filter()));
+    Table part = getPart(true);
+    return new Scan(
+        part.id(),
+        part.name(),
         columns,
-        conjuncts);
+        Expressions.combineConjuncts(conjuncts),
+        List.of(),
+        scan.outputs());
   }
 
-  Scan selectOldRows(Scan scan, ColumnAllocator allocator) {
-    List<ScanColumn> columns = new ArrayList<>(scan.columns());
-    List<Expression> conjuncts = new ArrayList<>();
-    if (hasMixedLoad()) {
-      columns.add(createOriginColumn(allocator));
-      conjuncts.add(
-          new Call("not", List.of(createOriginTest(columns.getLast())), DataType.BOOLEAN));
-    }
-    return restrictScan(
-        scan,
-        internalTables.computeIfAbsent(-2 * table.id() - 1, this::createOldTable),
-        columns,
-        conjuncts);
+  Scan selectOldRows(Scan scan) {
+    Table part = getPart(false);
+    return new Scan(
+        part.id(), part.name(), scan.columns(), scan.filter(), List.of(), scan.outputs());
   }
 
   static Expression createComparison(String operator, Column column, long value) {
@@ -151,62 +151,40 @@ public final class AppendedRows {
         parts.getFirst().previousMaximum());
   }
 
-  private static Scan restrictScan(
-      Scan scan, Table part, List<ScanColumn> columns, List<Expression> conjuncts) {
-    Expression filter =
-        Expressions.combineConjuncts(
-            PlanNodes.concat(conjuncts, Expressions.splitConjuncts(scan.filter())));
-    return new Scan(part.id(), part.name(), columns, filter, List.of(), scan.outputs());
+  private Table getPart(boolean isNew) {
+    return internalTables.computeIfAbsent(
+        -2 * table.id() - (isNew ? 0 : 1), tableId -> createPart(tableId, isNew));
   }
 
-  private boolean hasMixedLoad() {
-    return !unmixedLoadIds.containsAll(storedLoadIds);
+  private Table createPart(long tableId, boolean isNew) {
+    Table part =
+        isNew
+            ? table.selectLoads(
+                tableId,
+                " (new rows)",
+                load -> storedLoadIds.contains(load.loadId()),
+                estimateNewRows())
+            : table.selectLoads(
+                tableId,
+                " (old rows)",
+                load -> !unmixedLoadIds.contains(load.loadId()),
+                table.statistics());
+    OriginFilter filter =
+        new OriginFilter(appends.stream().map(Append::loadId).sorted().toList(), isNew);
+    return part.mapStoredLoads(
+        load ->
+            storedLoadIds.contains(load.loadId()) && !unmixedLoadIds.contains(load.loadId())
+                ? load.withOriginFilter(filter)
+                : load);
   }
 
-  private int getOriginIndex() {
-    return table.layout().columns().size() + HiddenColumn.STORED_COUNT - 1;
-  }
-
-  private ScanColumn createOriginColumn(ColumnAllocator allocator) {
-    Column column = allocator.allocate(HiddenColumn.ORIGIN_ID.getLayout().name(), DataType.BIGINT);
-    return new ScanColumn(column, getOriginIndex(), Domain.ANY.withNullable(false));
-  }
-
-  private Expression createOriginTest(ScanColumn origin) {
-    return new InList(
-        origin.column(),
-        appends.stream().map(append -> Constant.ofLong(DataType.BIGINT, append.loadId())).toList());
-  }
-
-  private Table createNewTable(long tableId) {
-    long originId = appends.getFirst().loadId();
+  /** Returns statistics whose sample is uniform in {@code ranges}, and so passes their filters. */
+  private TableStatistics estimateNewRows() {
     TableStatistics statistics =
-        replaceSampleValues(
-                PlanNodes.concat(
-                    ranges.values(),
-                    List.of(new ColumnRange(getOriginIndex(), originId, originId, 0))))
-            .scaleRows(appends.stream().mapToLong(Append::rowCount).sum());
-    return table.selectLoads(
-        tableId, " (new rows)", load -> storedLoadIds.contains(load.loadId()), statistics);
-  }
-
-  private Table createOldTable(long tableId) {
-    TableStatistics statistics =
-        hasMixedLoad()
-            ? replaceSampleValues(List.of(new ColumnRange(getOriginIndex(), 0, 0, 0)))
-            : table.statistics();
-    return table.selectLoads(
-        tableId, " (old rows)", load -> !unmixedLoadIds.contains(load.loadId()), statistics);
-  }
-
-  /**
-   * Returns statistics whose sample is uniform in {@code newRanges}, and so passes their filters.
-   */
-  private TableStatistics replaceSampleValues(List<ColumnRange> newRanges) {
-    TableStatistics statistics = table.statistics().withHiddenColumns(appends.size());
+        table.statistics().scaleRows(appends.stream().mapToLong(Append::rowCount).sum());
     Batch sample = statistics.decodeSample();
     Vector[] vectors = sample.columns().clone();
-    for (ColumnRange range : newRanges) {
+    for (ColumnRange range : ranges.values()) {
       double step = ((double) range.maximum() - (double) range.minimum() + 1) / sample.rowCount();
       long[] values = new long[sample.rowCount()];
       Arrays.setAll(values, row -> range.minimum() + (long) (row * step));

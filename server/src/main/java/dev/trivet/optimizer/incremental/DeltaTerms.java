@@ -116,7 +116,7 @@ record DeltaTerms(Map<Long, AppendedRows> appends, ColumnAllocator allocator) {
   }
 
   private PlanNode selectOldRows(PlanNode plan) {
-    return mapAppendedScans(plan, scan -> getAppends(scan).selectOldRows(scan, allocator));
+    return mapAppendedScans(plan, scan -> getAppends(scan).selectOldRows(scan));
   }
 
   private @Nullable List<PlanNode> findNewKeyTerm(PlanNode node) {
