@@ -93,11 +93,16 @@ public final class ScenarioBenchmark {
                 cluster.getUrl(), newSales, RecoveryTrials.CONNECTION_COUNT, options.settings());
         Connection connection = SqlUrl.parse(cluster.getUrl()).connect()) {
       warmUp(client);
+      List<Outcome> outcomes = new ArrayList<>();
+      // The first stream is slower than later ones, which would hide the cost of a failure.
+      outcomes.addAll(client.sendArrivals(arrivals, options.timeFactor()).outcomes());
+      client.prepareLoads(arrivals);
       List<Outcome> baseline = client.sendArrivals(arrivals, options.timeFactor()).outcomes();
       printWaits("healthy", baseline, baseline);
-      List<Outcome> outcomes = new ArrayList<>(baseline);
-      for (Scenario scenario : scenarios) {
-        if (outcomes.size() > baseline.size()) {
+      outcomes.addAll(baseline);
+      for (int index = 0; index < scenarios.size(); index++) {
+        Scenario scenario = scenarios.get(index);
+        if (index > 0) {
           warmUp(client); // The workers that the previous scenario killed have cold JVMs.
         }
         client.prepareLoads(arrivals);
