@@ -49,3 +49,9 @@ On 32 unthrottled machines `auto` left q11 uncompressed: it sent 9.1 GB, and 9.3
 Not built: deciding at the sender, from the length of the link's queue. A lane on a shared host
 produces in bursts that fill that queue even when the CPU is the limit. The plan search does not price
 compression, so it may avoid an exchange that would have been cheap enough.
+
+## A wrong guess: compression doubles the CPU time
+
+That held while scans took most of it. [On 1 TB](terabyte.md) with the cache on, q12's predicted CPU time was 2.3 s and its
+network time 5.2 s, so it was compressed. Its repartition then took 1,190 CPU-seconds in place of 115, to send 45 GB in place of 68.
+That is 5.6 s on all cores at the senders alone, to save a predicted 1.7 s. The rule now also charges 20 ns for each byte.

@@ -279,7 +279,7 @@ final class PlanExecution {
                 optimized.plan(), resources.workers(), options.exchangeCompression()),
         List.copyOf(releasedAttemptIds),
         priority,
-        compressesExchanges(),
+        compressesExchanges(resources),
         options);
   }
 
@@ -312,9 +312,14 @@ final class PlanExecution {
     return optimized.replanner().revise(state);
   }
 
-  private boolean compressesExchanges() {
+  private boolean compressesExchanges(Resources resources) {
+    double linkBytesPerCoreSecond =
+        resources.workers().stream()
+            .mapToDouble(worker -> worker.rates().linkBytesPerSecond() / worker.rates().coreCount())
+            .min()
+            .orElse(0);
     return switch (request.options().exchangeCompression()) {
-      case AUTO -> optimized.prediction().getTotalWork().favorsCompression();
+      case AUTO -> optimized.prediction().getTotalWork().favorsCompression(linkBytesPerCoreSecond);
       case ON -> true;
       case OFF -> false;
     };

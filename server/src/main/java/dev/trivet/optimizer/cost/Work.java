@@ -11,8 +11,11 @@ public record Work(
    */
   private static final double UNHIDDEN_FRACTION = 0.15;
 
-  /** How much compressing its exchanges multiplies the CPU time of a plan that repartitions. */
+  /** The least factor by which compression multiplies the CPU time of a plan that repartitions. */
   private static final double COMPRESSION_CPU_FACTOR = 2;
+
+  /** Compressing and decompressing one byte: see journal/exchange-compression.md. */
+  private static final double COMPRESSION_SECONDS_PER_BYTE = 20e-9;
 
   /** What can limit a phase. */
   public enum Resource {
@@ -59,9 +62,17 @@ public record Work(
     return longest + UNHIDDEN_FRACTION * (diskSeconds + networkSeconds + cpuSeconds - longest);
   }
 
-  /** Returns whether the links would still be the bottleneck with compression's CPU time. */
-  public boolean favorsCompression() {
-    return getNetworkSeconds() > Math.max(diskSeconds, COMPRESSION_CPU_FACTOR * cpuSeconds);
+  /**
+   * Returns whether the links would still be the bottleneck with compression's CPU time.
+   *
+   * @param linkBytesPerCoreSecond the lowest link rate of a worker over its core count
+   */
+  public boolean favorsCompression(double linkBytesPerCoreSecond) {
+    double compressionSeconds =
+        getNetworkSeconds() * linkBytesPerCoreSecond * COMPRESSION_SECONDS_PER_BYTE;
+    double totalCpuSeconds =
+        Math.max(COMPRESSION_CPU_FACTOR * cpuSeconds, cpuSeconds + compressionSeconds);
+    return getNetworkSeconds() > Math.max(diskSeconds, totalCpuSeconds);
   }
 
   public Resource getBottleneck() {
