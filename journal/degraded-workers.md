@@ -48,6 +48,23 @@ With the 250 ms timer, the first statements took 1.9, 2.4 and 2.4. The remaining
 - A worker that ran 25 of every 100 ms was not degraded, since each worker's share was only a third of a core. Joins took 1.2 times as long.
 - Twenty workers on 4 cores ran concurrent joins, spills, hot keys and loads for 90 s, with and without throttles. None was degraded.
 
+## A quarter of the CPU
+
+A spinning probe gave a worker that ran 25 of every 100 ms a quarter of a core, which is more than its share of a shared host. So run time
+is now a resource of its own. Its probe sleeps in steps of 2 ms, and sums the lateness that neither the run queue nor the collector explains.
+With 24 workers under traffic on 4 cores, it gave 0.19 to 0.25 for that worker and 0.99 to 1.00 for the controls. The verdict came after about 4 s.
+
+| `--scenario`, 24 workers | Median over healthy | 95th percentile over healthy |
+|---|---|---|
+| `slow-cpu`, `slow-partner`; the first stream as the baseline, 70 an hour | 0.80, 0.74 | 0.63, 0.56 |
+| The same; the second stream as the baseline, 100 an hour | 0.99, 1.04 | 0.87, 0.82 |
+
+The first row shows a cold baseline, so the benchmark now discards one stream. Ratios below 1 in the second show that the noise of 40
+arrivals on a shared machine exceeds the failure's cost. The others also inherit the two workers' cores, which real nodes would not.
+The version without this probe was not run on these scenarios.
+
 ## Not done
+
+A CPU whose clock has slowed obtains the same CPU time, so no meter shows it.
 
 An unthrottled write shows no device time, so loads alone do not reveal a real disk that is slow. Timing the syncs would.

@@ -62,3 +62,24 @@ by side on one machine with 8 vCPUs, each emptying a worker's disk ten times:
 
 Dropping the pause gains about 2.5 s. These runs were short of CPU, loaded less, and did not reproduce
 the backlog, so they show no gain of the weight; it rests on the one run above.
+
+## Two files at once
+
+A target read its sections from one source at a time, and not while it wrote a column buffer. It now copies the two halves of a large
+request concurrently. Eight idle workers of `siltmark-240`'s size, both versions side by side; one restarts without its 25 MB:
+
+| Version | Seconds until two copies, with the JVM's start |
+|---|---|
+| One file at a time | 20.1, 18.4, 17.2 |
+| Two | 16.0, 16.2, 15.2 |
+| Its disks alone | 7.9 |
+
+With one file at a time and 24 workers under traffic, it took 38.7 s, of which the start was 5.3 s. That was not repeated with two.
+
+| Rejected without a trial | Why |
+|---|---|
+| Three or more files | They take the write memory of a load's seal. |
+| More files with smaller column buffers | Every later scan pays their seeks. |
+| Substitutes for a worker that returns empty | It doubles the bytes, and reverses the order in which full disks get space. It is the only way past that worker's own disks. |
+
+Substitutes take 6 to 13 s under traffic, 8 to 13 times the roofline. Where that time goes was not measured; a move needs at least two rounds.
