@@ -10,7 +10,11 @@ import dev.trivet.io.Sizing;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.storage.file.DiskSet;
 import dev.trivet.storage.file.SectionStore;
+import dev.trivet.storage.file.Slice;
 import dev.trivet.storage.file.StorageMemory;
+import dev.trivet.storage.repair.ReplicaReader.RemoteSection;
+import dev.trivet.storage.repair.SectionLocation;
+import dev.trivet.storage.repair.SectionReader;
 import dev.trivet.storage.scan.ScanBuffers;
 import dev.trivet.storage.scan.ScanRequest;
 import dev.trivet.storage.scan.ScanResources;
@@ -28,6 +32,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -133,7 +138,13 @@ class BoundedMemoryTest {
           new SectionStore(new DiskSet(disks, SIZING), new StorageMemory(SIZING, _ -> true));
       ScanResources resources =
           new ScanResources(
-              store, disks, null, null, new ScanBuffers(SIZING), new SharedDeletions(SIZING), 1);
+              store,
+              disks,
+              new UnusedReader(),
+              null,
+              new ScanBuffers(SIZING),
+              new SharedDeletions(SIZING),
+              1);
 
       for (boolean expectsReads : List.of(true, !isRetained)) {
         ScanRequest scan = StorageCluster.createFullScan(table);
@@ -142,6 +153,28 @@ class BoundedMemoryTest {
         assertThat(batches).hasSize(loadCount).allMatch(batch -> batch.rowCount() == wordCount);
         assertThat(scan.account().getDiskBytes() > 0).isEqualTo(expectsReads);
       }
+    }
+  }
+
+  /** Fails a scan that reads anything but local sections. */
+  private static final class UnusedReader implements SectionReader {
+    @Override
+    public boolean hasLocalCopies() {
+      return true;
+    }
+
+    @Override
+    public RemoteSection readIndex(SectionLocation location, IoAccount account) {
+      throw new AssertionError(location);
+    }
+
+    @Override
+    public byte[] readSlices(
+        SectionLocation location,
+        List<Slice> slices,
+        IoAccount account,
+        BooleanSupplier isCanceled) {
+      throw new AssertionError(location);
     }
   }
 }

@@ -41,6 +41,7 @@ class AbsentDiskTest extends MountFixture {
   @Test
   void reloadAfterAClusterRestartAvoidsAbsentDisksUntilTheyAreMounted() throws Exception {
     startWithMountedDisks(2, 2);
+    disableRetention();
     commitLoad(0);
     cluster.getNodeIds().forEach(cluster::killNode);
     List<String> oldFiles = listDataFiles();

@@ -100,6 +100,12 @@ public final class QueryRecord {
     return id;
   }
 
+  /** Like {@link #publish}, for a statement whose text may have credentials. */
+  public void publishRedacted() {
+    text = getRedactedText();
+    publish();
+  }
+
   /** Returns the present state, with at most {@code maxTextLength} characters of the SQL text. */
   public QueryStatus getStatus(int maxTextLength) {
     return createStatus(id, text.substring(0, Math.min(maxTextLength, text.length())));

@@ -38,7 +38,7 @@ record BackupHandler(Statement.Call call) implements StatementHandler {
 
     StoreLocation location = StoreArguments.bindArguments(call, context, false).location();
     Services services = context.getSession().getServices();
-    record.publish();
+    record.publishRedacted();
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       BackupMessages.CopyCounts counts =
           new BackupWriter(

@@ -47,7 +47,7 @@ record RestoreHandler(Statement.Call call) implements StatementHandler {
 
     StoreArguments arguments = StoreArguments.bindArguments(call, context, true);
     Transaction transaction = context.beginWrite(call.procedure().toString());
-    record.publish();
+    record.publishRedacted();
     BackupManifest backup = new ManifestStore(arguments.location()).readNewestManifest();
     RestorePlan plan =
         new RestorePlan(
