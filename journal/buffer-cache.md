@@ -71,3 +71,33 @@ The disks were as busy, for as long, with sharing as without. The likely reason 
 it serves one query first, so two queries that start at the same bucket drift apart by more than the
 read-ahead within a fraction of a second. Keeping the bytes for the slower one is what the buffer
 cache does. The code was not adopted.
+
+## The cache in the pool's headroom
+
+On `dense-40` the popular columns take about 35 MB a worker, and the cache had at most 38 MB. One worker's chunk accesses and
+reservations were recorded for 48 queries, half from `workload/reports`, and replayed in 500 random draws. A query scans 21.7 MB.
+
+| Policy | Missed MB a query |
+|---|---|
+| Most used, in 80% of the pool | 7.76 |
+| **In 95%** | 5.64 |
+| In 100% | 5.01 |
+| 95%, counts halved a quarter as often | 5.60 |
+| 95%, a replacement margin of 4 | 5.64 |
+| 95%, reading only a chunk's missing pages | 5.52 |
+| 95%, protecting what the running query will scan | 5.21 |
+| 95%, evicting the chunk whose next use is last (needs the future) | 4.92 |
+| 95%, queries with half their memory | 3.56 |
+
+Wrong guess: that the replacement policy had much to gain. Memory matters more, so only the limit changed.
+GCRESULT
+
+## Pricing evictions
+
+The last row suggested plans with less memory. d23 took 31 MB in place of 3 MB to save 5% of its predicted time. A plan now
+also costs a fraction of the time to read its memory's worth of blocks again, beyond the memory that the cache has no use for.
+Fractions of 0.3 and 0.7 gave nearly the same plans. The run with 0.3 sent 40% more bytes on a cluster that was bound by CPU,
+because remote lookups need memory for their pending rows. So the fraction is 0.1. Its own gain in waits was not measured.
+
+Scan shares now stay fixed while the cache is in use. One CPU-bound query had got equal shares, which moves buckets to replicas that
+have not cached them.

@@ -127,3 +127,31 @@ On `dense-40`, two runs each lost one q11 to SQLSTATE 53200: a spill buffer of 6
 pool that was 99.9% full. A hash table's build may use all of the pool's headroom for a moment, which
 is the likely cause; it was not observed directly. A working set now waits up to 2 s for memory. One
 of the two failing runs was repeated and passed, as did 40 further queries.
+
+## Where the waits of dense-40 come from
+
+40 workers at scale factor 30 ran on 8 cores, with a quarter of `dense-40`'s rates and arrival rate, so 4 s stand for 1 s of the
+profile. The traffic was 48 arrivals, half from `workload/reports`, with no loads and no verification. Other work used the
+machine's other cores. Planning took under 0.1 s. Nearly every long wait was for the memory of a large query, above all of the two
+that [spilled needlessly](bug-1201-full-radix-buffer-spills-all-rows.md).
+
+| One run each, same arrivals | Mean | Median | 95th percentile | Disk MB an answer | CPU-seconds an answer |
+|---|---|---|---|---|---|
+| Before | 9.7 s | 6.0 s | 28.7 s | 531 | 26.5 |
+| Without those spills, and with [the larger cache and evictions priced at 0.3](buffer-cache.md#the-cache-in-the-pools-headroom) | 7.8 s | 5.1 s | 20.9 s | 329 | 29.1 |
+
+A fluid simulation then used each query's measured CPU, disk and planned memory, for 6,000 arrivals. Median / 95th / 99th percentile:
+
+| Policy | 40 an hour | 58 an hour |
+|---|---|---|
+| As before | 3.8 / 21.7 / 35 | 8.0 / 42.7 / 62 |
+| **A query passes a blocked one, if both will fit** | 3.6 / 21.6 / 35 | 7.2 / 38.8 / 59 |
+| Any query that fits passes; it can starve a large one | 3.6 / 21.2 / 36 | 6.5 / 37.6 / 65 |
+| No aging | 3.5 / 21.1 / 38 | 4.7 / 34.5 / 87 |
+| Aging at 0.1 | 3.5 / 21.4 / 38 | 5.0 / 39.6 / 82 |
+| Exact predictions | 3.7 / 21.3 / 36 | 7.9 / 43.5 / 63 |
+| A query starts only if none outranks it | 3.9 / 23.8 / 37 | 11.1 / 57.6 / 81 |
+| Unlimited memory | 3.4 / 20.5 / 32 | 5.0 / 34.0 / 50 |
+
+So at 40 an hour only less work lowers the 95th percentile. Exact predictions gain nothing, so the planner was not told which columns
+are cached. Slower aging trades the 99th percentile for the median; it was not tried on a cluster, and the rate is unchanged.
