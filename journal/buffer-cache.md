@@ -90,7 +90,15 @@ reservations were recorded for 48 queries, half from `workload/reports`, and rep
 | 95%, queries with half their memory | 3.56 |
 
 Wrong guess: that the replacement policy had much to gain. Memory matters more, so only the limit changed.
-GCRESULT
+
+The cost is less room for the collector. One unthrottled worker of 6 GB ran seven queries at scale factor 30 on a busy machine:
+
+| Limit | CPU-seconds a query, in three passes | Disk MB a query | Full collections | Longest pause |
+|---|---|---|---|---|
+| 80% | 8.6, 7.3, 7.6 | 52, 94, 110 | 4 | 0.15 s |
+| 95% | 9.7 (the first pass of all), 8.0, 7.7 | 75, 44, 0 | 9 | 0.20 s |
+
+Letting the optional part of a radix buffer evict cached blocks gained nothing there: 8.1 and 7.7 CPU-seconds.
 
 ## Pricing evictions
 

@@ -13,6 +13,6 @@ restoration is immediate. Later ones wait for 0.25, 0.75, 1.75 and so on times t
 
 **Rejected, without a trial.** Pausing the preempted query: a stream of short queries would starve it.
 
-**Limits.** A load's preemption is final, unless another query runs at that time. The fix was not timed on a cluster.
+**Limits.** A load's preemption is final, unless another query runs at that time. In a later run, q12 was preempted and restored twice, and took 26 s against a prediction of 19 s.
 
 **Test.** `MemoryPreemptionTest.preemptedQueryGetsItsMemoryBack`.

@@ -152,7 +152,7 @@ public sealed interface PlanNode {
    *
    * @param partial whether a group may be emitted several times, because a later aggregate merges
    *     them. A final aggregate without keys emits exactly one row, on task 0.
-   * @param mayBufferInput false if the input is expected to exceed the memory for radix partitions
+   * @param mayBufferInput false if the input of a final aggregate is too large for radix partitions
    */
   record Aggregate(
       PlanNode input,

@@ -35,7 +35,7 @@ class ScarceMemoryPlanTest {
     assertThat(findNodes(SILTMARK.plan(sql), Aggregate.class))
         .noneMatch(aggregate -> aggregate.partial() && !aggregate.keys().isEmpty());
     assertThat(findNodes(DENSE.plan(sql), Aggregate.class))
-        .anyMatch(aggregate -> aggregate.partial() && !aggregate.mayBufferInput());
+        .anyMatch(aggregate -> aggregate.partial() && !aggregate.keys().isEmpty());
   }
 
   @Test

@@ -126,8 +126,7 @@ final class PartialAggregation implements BatchSink {
     boolean isReducing = reduction >= ReductionPolicy.MIN_REDUCTION;
     boolean hasStaleGroups =
         table.states.getGroupCount() > previousGroupCount
-            // Without a buffer, memory is short, and each early flush repeats groups.
-            && (node.mayBufferInput() ? hasGroups(SMALL_TABLE_BATCH_COUNT) : isFull)
+            && hasGroups(SMALL_TABLE_BATCH_COUNT)
             && sample.isClustered(table.states.getGroupCount());
     if (!isFull && !hasStaleGroups && table.states.tryReserve(context.getBatchRowCount())) {
       return;
@@ -139,11 +138,10 @@ final class PartialAggregation implements BatchSink {
                 <= MAX_RUNS_PER_GROUP * (table.states.getGroupCount() - previousGroupCount) + 1;
     table.endPartition();
     int maxReduction = hasStrings ? MAX_PARTITIONED_STRING_REDUCTION : MAX_PARTITIONED_REDUCTION;
-    boolean mayPartition = isFull && node.mayBufferInput();
-    if (mayPartition ? reduction < maxReduction : !isReducing) {
+    if (isFull ? reduction < maxReduction : !isReducing) {
       hasHotKey = sample.hasHotKey();
       table.replaceStates();
-      chooseMode(mayPartition && reduction >= MIN_PARTITIONED_REDUCTION, rowCount);
+      chooseMode(isFull && reduction >= MIN_PARTITIONED_REDUCTION, rowCount);
     }
     sample.clear();
   }

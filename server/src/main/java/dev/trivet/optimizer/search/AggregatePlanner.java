@@ -220,9 +220,8 @@ final class AggregatePlanner {
     List<Column> outputs =
         PlanNodes.concat(aggregate.keys(), calls.stream().map(AggregateCall::output).toList());
     RowSize partialSize = input.getSize(outputs).withRowCount(laneGroupCount * laneCount);
-    boolean combinesRuns = needsRunsCombined(candidate);
     double tableGroupCount =
-        output.bucketLocal() || combinesRuns
+        output.bucketLocal() || needsRunsCombined(candidate)
             ? Math.min(
                 ReductionPolicy.MAX_GROUP_COUNT,
                 laneGroupCount * tasks.taskCount() / model.getBucketCount())
@@ -242,9 +241,7 @@ final class AggregatePlanner {
         tasks.getCpuWork(getAggregationNanos(candidate.size(), partialSize, laneCount, calls));
     return new Candidate(
         new Step.Operator(
-            candidate,
-            node -> new Aggregate(node, aggregate.keys(), calls, true, !combinesRuns),
-            false),
+            candidate, node -> new Aggregate(node, aggregate.keys(), calls, true), false),
         partialSize,
         output,
         candidate.cost().addStage(work, workerBytes * residentFraction),
