@@ -27,3 +27,13 @@ large query, and neither in planning nor in the queue.
 An eviction writes a file of its own and replaces the blocks afterwards, so a full disk does not fail the result's query.
 
 **Tests.** `MemoryPreemptionTest.joinsDoNotSpillBesideAResultThatFillsTheWorkers`, `ResultPriorityTest`, `MemoryPoolTest` and `BlockStoreTest`.
+
+**Bug 940, the remaining slow joins, is open.** Runs at 50d3410a:
+
+| Host | Runs | Slowest of 355 to 478 joins |
+|---|---|---|
+| Load average of 30 to 100 on 32 cores | 4 | 0.14 to 0.26 s |
+| 14 spinning processes for each of the cluster's cores | 2 | 1.5 and 1.6 s |
+
+Of the six slowest joins of the second row, two overlapped a collection of 1 s on the coordinator. The other four overlapped no pause above 0.5 s
+on any node. A wrong guess was the client's interpreter lock: its timer thread was never 0.2 s late.
