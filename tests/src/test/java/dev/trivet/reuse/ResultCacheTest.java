@@ -81,6 +81,20 @@ class ResultCacheTest {
   }
 
   @Test
+  void viewWithoutKeysCreatesNoGroupsFromAnEmptyInput() throws SQLException {
+    sql.execute("CREATE TEMPORARY TABLE labels AS SELECT 1 AS label");
+    sql.execute("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t WHERE id < 0");
+    try {
+      client.assertReuse("SELECT count(*) FROM t, labels WHERE id < 0", Reuse.VIEW);
+      client.checkQuery("SELECT label, count(*) FROM t, labels WHERE id < 0 GROUP BY 1");
+      client.checkQuery("SELECT count(DISTINCT label), count(*) FROM t, labels WHERE id < 0");
+      client.checkQuery("SELECT 'a', count(*) FROM t WHERE id < 0 GROUP BY 1");
+    } finally {
+      sql.execute("DROP MATERIALIZED VIEW total");
+    }
+  }
+
+  @Test
   void unrepeatableQueriesBypassTheCache() throws SQLException {
     client.assertReuse(TOTALS, Reuse.MISS);
     client.assertReuse("SELECT count(*) FROM t WHERE random() < 2", null);

@@ -63,6 +63,10 @@ final class StateRollup {
   }
 
   private @Nullable PlanNode buildPlan(PlanNode viewState, List<Column> outputs) {
+    // A state without keys has one row even for an empty input, which would create groups.
+    if (view.keys().isEmpty() && !query.keys().isEmpty()) {
+      return null;
+    }
     if (!queryBlock.scans().keySet().containsAll(viewBlock.scans().keySet()) || !unifyColumns()) {
       return null;
     }
