@@ -124,3 +124,16 @@ because it commits all memory of every worker of a development cluster.
 their CPU time since the start, lanes took 44%, event loops 23%, C2 13% and C1 11%. The event loop's profile is
 flat, and two thirds of it is Java code. Pausing it for up to 32 ms in place of 8 saved 6% of the queries' CPU
 time, but they took 14% longer. One trial each, and the second was partly profiled.
+
+## Compiling without uncommon traps: rejected
+
+Wrong guess: that new queries keep the compilers busy because they deoptimize the kernels. Four one-lane workers ran scale factor 0.5
+without an ahead-of-time cache, on a loaded machine, once for each row. The cells are CPU-seconds of the compilers, and of the lanes.
+
+| Options | First pass | Second | First pass over `reports` |
+|---|---|---|---|
+| Defaults | 14.0, 12.8 | 3.4, 3.7 | 3.0, 4.0 |
+| `PerMethodTrapLimit` and `PerBytecodeTrapLimit` 0 | 14.1, 13.4 | 4.4, 5.6 | 3.1, 5.2 |
+| The same without type profiles | 12.1, 11.6 | 3.4, 4.6 | 2.2, 4.6 |
+| Both limits 1 | 11.9, 10.5 | 3.9, 3.6 | 3.6, 4.2 |
+| Defaults again | 11.9, 10.6 | 3.9, 3.7 | 3.4, 4.5 |
