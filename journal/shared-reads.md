@@ -1,5 +1,8 @@
 # Sharing disk reads between the scans of one query
 
+**Status.** Not in the product. Commit 8278bfb5 has it. Its test expects under 0.6 of the unshared bytes and gets 0.60 to 0.63, for an
+unknown cause.
+
 ## Problem
 
 q04 scans `sales` twice, and both scans need three of its columns. With the cache off it was 11% slower than in the release.
@@ -23,3 +26,6 @@ after the other share only its start. The cost model still prices both reads.
 ## Gain
 
 q04 on 24 workers with `siltmark-240`'s data and rates for each, cache off: 71.3 MB read without sharing, and 49.8 MB with it.
+
+On `siltmark-240`, keyed, in the runs of [lookup-thresholds.md](lookup-thresholds.md), it read 549 MB in place of 790. It took 2.66, 2.56 and 2.51 s
+against 2.79, 2.92 and 2.69 s. Those JVMs were still compiling, so CPU was the limit. It was not timed against the release again.

@@ -17,8 +17,7 @@ public record RuntimeChoices(Set<Choice> disabled, Set<Choice> forced) {
     ARRAY_TABLES,
     COMPACT_TABLES,
     LOOKUP_CHAINS,
-    PAYLOAD_DICTIONARIES,
-    SHARED_READS;
+    PAYLOAD_DICTIONARIES;
 
     /** Returns this choice's bit of {@link OperatorMetric#CHOICE_FLAGS}. */
     public long getFlag() {

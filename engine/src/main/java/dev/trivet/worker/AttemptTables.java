@@ -13,10 +13,8 @@ import dev.trivet.storage.scan.ReadAhead;
 import dev.trivet.storage.scan.ScanCounters;
 import dev.trivet.storage.scan.ScanFilter;
 import dev.trivet.storage.scan.ScanRequest;
-import dev.trivet.storage.scan.SharedReads;
 import dev.trivet.storage.table.TableVersion;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,12 +24,11 @@ record AttemptTables(
     Storage storage,
     FragmentProfiler profiler,
     int batchRowCount,
-    CompletableFuture<Void> diskLag,
-    Map<Long, SharedReads> sharedReadsByTableId)
+    CompletableFuture<Void> diskLag)
     implements FragmentTables {
   @Override
-  public ReadAhead createReadAhead(Scan scan) {
-    return storage.createReadAhead(attempt.account, sharedReadsByTableId.get(scan.tableId()));
+  public ReadAhead createReadAhead() {
+    return storage.createReadAhead(attempt.account);
   }
 
   @Override
@@ -51,7 +48,7 @@ record AttemptTables(
         storage.planScan(
             createRequest(scan, buckets, filters, 0),
             1,
-            storage.createReadAhead(attempt.account, null),
+            createReadAhead(),
             new ScanCounters(),
             diskLag);
     pages.startReads();

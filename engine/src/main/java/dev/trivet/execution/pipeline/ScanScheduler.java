@@ -32,7 +32,7 @@ final class ScanScheduler {
   }
 
   synchronized ScanSeries getSeries(Scan scan) {
-    return seriesByNode.computeIfAbsent(scan, ScanSeries::new);
+    return seriesByNode.computeIfAbsent(scan, _ -> new ScanSeries());
   }
 
   /** Returns the position of {@code scan} in the order of need, from 1. */

@@ -221,7 +221,7 @@ class ScanTest {
       disk.setRates(new DiskRates(rate, (double) StorageCluster.SEEK_BYTES / rate));
     }
     ScanRequest whole = createScan(table, new int[] {ID, ITEM, CODE}, List.of(), 2048, false);
-    ReadAhead readAhead = node.storage().createReadAhead(whole.account(), null);
+    ReadAhead readAhead = node.storage().createReadAhead(whole.account());
     List<ScanRequest> requests = new ArrayList<>();
     List<ParallelScan> scans = new ArrayList<>();
     for (int bucket : whole.buckets()) {

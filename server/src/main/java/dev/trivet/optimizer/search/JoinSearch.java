@@ -14,7 +14,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -46,16 +45,8 @@ final class JoinSearch {
   private final JoinConnectivity connectivity;
   private final List<List<Column>> outputKeyLists;
 
-  /** See {@link ThresholdSelectivity}. */
-  private final LongToDoubleFunction passFractions;
-
   /** Later operators can use a partitioning by one of {@code outputKeyLists}. */
-  JoinSearch(
-      SearchContext context,
-      JoinEstimator estimator,
-      List<List<Column>> outputKeyLists,
-      LongToDoubleFunction passFractions) {
-    this.passFractions = passFractions;
+  JoinSearch(SearchContext context, JoinEstimator estimator, List<List<Column>> outputKeyLists) {
     this.outputKeyLists = outputKeyLists;
     this.context = context;
     this.estimator = estimator;
@@ -161,12 +152,12 @@ final class JoinSearch {
     JoinPair pair = new JoinPair(context, estimator, columns, left, right, result);
     boolean canBuildLeft = pair.canSwap() && permitsSides(right, left);
     if (canBuildLeft) {
-      pair.offerCandidates(true, laterKeyIds, passFractions.applyAsDouble(right.mask()));
+      pair.offerCandidates(true, laterKeyIds);
     }
     if (!canBuildLeft
         || permitsSides(left, right)
         || (graph.findDependentJoin(right.mask()) != null && allowsBushyShapes())) {
-      pair.offerCandidates(false, laterKeyIds, passFractions.applyAsDouble(left.mask()));
+      pair.offerCandidates(false, laterKeyIds);
     }
   }
 

@@ -52,7 +52,7 @@ public final class PlanSearch {
     } else {
       best =
           planner
-              .planSortInput(sort)
+              .plan(sort.input())
               .map(candidate -> new SortPlanner(context).sortEachTask(candidate, sort))
               .getFastest();
     }
