@@ -17,6 +17,7 @@ import dev.trivet.storage.table.TableVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -75,11 +77,22 @@ class LowFreeSpaceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void deletedSectionsReturnBeforeTheRewrite(boolean hasHoles) throws IOException {
+  @CsvSource({"true, false", "false, false", "false, true"})
+  void deletedSectionsReturnBeforeTheRewrite(boolean hasHoles, boolean isDamaged)
+      throws IOException {
     ScanRequest scan = StorageCluster.createFullScan(StorageCluster.createVersion(LAYOUT, load));
     var expected = StorageCluster.countRows(cluster.scanRows("a", scan));
     deleteSectionsOnFullDisks(hasHoles);
+    if (isDamaged) {
+      Path firstPart =
+          cluster.listFiles("a").stream()
+              .filter(part -> part.getFileName().toString().matches(load.loadId() + "-.*-0of.*"))
+              .findFirst()
+              .orElseThrow();
+      byte[] bytes = Files.readAllBytes(firstPart);
+      bytes[0] ^= 1;
+      Files.write(firstPart, bytes, StandardOpenOption.WRITE);
+    }
     List<SectionSource> sources =
         List.of(new SectionSource(0, List.of("b")), new SectionSource(1, List.of("b")));
     cluster.call("a", new CopySections(load.loadId(), sources));

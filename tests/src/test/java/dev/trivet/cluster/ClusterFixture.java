@@ -68,7 +68,9 @@ abstract class ClusterFixture {
   void startCluster(InProcessOptions options) {
     cluster =
         InProcessCluster.start(directory, options.withTiming(InProcessOptions.QUICK_FAILURES));
-    disableRetention();
+    if (getClass().isAnnotationPresent(WithoutRetention.class)) {
+      disableRetention();
+    }
   }
 
   /** Retention would hide the deletion of files, and the leases that must delay it. */

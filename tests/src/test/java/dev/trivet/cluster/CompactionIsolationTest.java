@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Merges and open transactions neither fail nor block each other. */
+@WithoutRetention
 class CompactionIsolationTest extends LoadFixture {
   private static final String BEGIN_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t";
   private static final String UPDATE = "UPDATE t SET id = 0 WHERE id < 10";

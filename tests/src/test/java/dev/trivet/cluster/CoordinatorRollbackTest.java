@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Quorums of coordinators that have lost acknowledged commits. */
 @Tag("external")
+@WithoutRetention
 class CoordinatorRollbackTest extends LoadFixture {
   @ParameterizedTest
   @ValueSource(strings = {"INSERT INTO t VALUES (1)", "TRUNCATE t"})

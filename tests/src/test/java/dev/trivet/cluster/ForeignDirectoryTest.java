@@ -26,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mixes data directories of different times, histories and clusters. */
+@WithoutRetention
 class ForeignDirectoryTest extends LoadFixture {
   private static final Path STORED_CLUSTER = Path.of("src/test/stored-clusters/format-1");
   private static final String DATA_FILES = ".*\\.data";

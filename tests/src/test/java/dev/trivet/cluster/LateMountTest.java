@@ -3,6 +3,7 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Change;
+import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,13 @@ class LateMountTest extends MountFixture {
   @Test
   void loadAvoidsTheDirectoriesOfAbsentDisks() throws Exception {
     loadAndUnmountDisks(2, 2);
+    deleteDiskRecords();
+    assertThat(loadWithoutDisks()).isEmpty();
+  }
+
+  @Test
+  void loadAvoidsTheOnlyAbsentDiskOfThree() throws Exception {
+    loadAndUnmountDisks(3, 3);
     deleteDiskRecords();
     assertThat(loadWithoutDisks()).isEmpty();
   }
@@ -39,6 +47,24 @@ class LateMountTest extends MountFixture {
   @Test
   void loadAvoidsMountPointsWithThePartsOfAnEarlierAbsence() throws Exception {
     loadAndUnmountDisks(2, 2);
+    String partName = writeOldParts();
+    assertThat(loadWithoutDisks()).allMatch(partName::equals);
+  }
+
+  @Test
+  void loadAfterAnUpgradeAvoidsMountPointsWithThePartsOfAnEarlierAbsence() throws Exception {
+    loadAndUnmountDisks(2, 2);
+    deleteDiskRecords();
+    String partName = writeOldParts();
+    List<String> hiddenNames = loadWithoutDisks();
+    ExpectedFailure.assertBugShows(
+        1410,
+        "hidden files",
+        () -> assertThat(hiddenNames).as("hidden files").allMatch(partName::equals));
+  }
+
+  /** Writes a part of the first load below each mount point, and returns its file name. */
+  private String writeOldParts() throws IOException {
     long loadId =
         cluster
             .getCoordinator(COORDINATOR)
@@ -53,7 +79,7 @@ class LateMountTest extends MountFixture {
       Path loadsDirectory = Files.createDirectories(mountPoint.resolve("loads"));
       Files.write(loadsDirectory.resolve(partName), new byte[1000]);
     }
-    assertThat(loadWithoutDisks()).allMatch(partName::equals);
+    return partName;
   }
 
   private void loadAndUnmountDisks(Integer... diskCounts) throws IOException, SQLException {

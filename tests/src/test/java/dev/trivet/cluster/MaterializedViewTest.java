@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Compares each materialized view with its query, as that ran in the snapshot of the refresh. */
+@WithoutRetention
 class MaterializedViewTest extends LoadFixture {
   private static final int STEP_COUNT = Integer.getInteger("trivet.stepCount", 30);
   private static final long SEED = Long.getLong("trivet.seed", 1);

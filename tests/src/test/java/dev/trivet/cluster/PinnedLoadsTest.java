@@ -23,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The loads of open snapshots and running statements stay readable while workers change. */
+@WithoutRetention
 class PinnedLoadsTest extends LoadFixture {
   private static final String SUM_QUERY = "SELECT sum(id) FROM t";
   private static final String BEGIN_SNAPSHOT = "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t";

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Each statement must reach the history exactly once, unless its coordinator crashes first. */
+@WithoutRetention
 class QueryHistoryFaultTest extends ClusterFixture {
   private static final String MARKERS =
       "SELECT query FROM system.query_history WHERE query LIKE 'SET lock_timeout%'";

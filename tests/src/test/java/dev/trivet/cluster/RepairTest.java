@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@WithoutRetention
 class RepairTest extends LoadFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A copy counts only while its holder confirms it. */
+@WithoutRetention
 class ReplicaSafetyTest extends LoadFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One impaired worker stops no statement, and the error of several names its real cause. */
+@WithoutRetention
 class StorageAvailabilityTest extends LoadFixture {
   private static final String SUM_QUERY = "SELECT sum(id) FROM t";
   private static final String SPARE_QUERY =

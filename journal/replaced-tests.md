@@ -1,0 +1,78 @@
+# Are the replaced tests as strict?
+
+A model-labelled review by a model that wrote none of the changes. It compares the diffs of the test files that were modified
+between a5db98fe and fdb547d8, and the 32 test methods of 4b242d6e that no longer exist by name. No mutation testing was done.
+
+## Weaker than before
+
+| Test | Loss | Action |
+|---|---|---|
+| `LateMountTest.loadAvoidsMountPointsWithThePartsOfAnEarlierAbsence` | It passed without a record of the disks. 4d0758a1 kept its name and gave it one. | The old case is restored, and fails: [bug 1410](bug-1410-upgrade-accepts-a-mount-point-with-old-parts.md). |
+| `MoveSpaceTest` without holes | 4b242d6e modelled one file for each load and worker. The model now has files of the new, bounded size, which an upgraded cluster lacks. | [Bug 1411](bug-1411-large-old-files-without-holes.md) |
+| `ClusterFixture.startCluster` | It set the retention to 0 for every test, and added a commit after each first start. | Only classes with `@WithoutRetention` do that now. The others passed one run with the default. |
+| `benchmark faults`, `SeededFaultTest` | The leak check is unchanged, but the retention ends only after the faults. So the files of removed rows are no longer deleted during faults, where a premature deletion would show. Merged files still are. | Open. Some seeds should run with a retention of 0. |
+| `LowFreeSpaceTest` | No case copied a deleted section whose old bytes are damaged. | Restored, and passes |
+| `DiskFailureTest` | No case had one absent disk of three. | Restored in `LateMountTest`, and passes |
+| Bind mounts | The tests inject the file system's id, so none shows that `FileSystemId` distinguishes a bind mount. The old test was an expected failure. | Open. It needs the privilege to mount. |
+
+The result cache is on by default, but off in `benchmark faults` and in all tests except those of reuse and materialized views.
+That keeps the old tests as strict, and means that `benchmark faults` does not check the cache.
+
+## Retention in fault tests
+
+| Retention | Tests |
+|---|---|
+| Default, also before this review | `benchmark faults` and `SeededFaultTest` until the leak check, `RetentionTest`, `RackTest`, `DegradedWorkerTest`, `QueryRestartTest`, `OpenLoadHostRestartTest`, `CoordinatorLinkFailureTest`, `LateMountTest`, `ResultMirrorTest`, `TemporaryDiskTest`, `MemoryPreemptionTest`, `S3BackupTest`, and all outside `ClusterFixture`, such as `RollingRestartTest` and `CheckpointRecoveryTest` |
+| 0, because they check when files are deleted | `CompactionIsolationTest`, `CoordinatorRollbackTest`, `ForeignDirectoryTest`, `PinnedLoadsTest`, `RepairTest`, `ReplicaSafetyTest`, `StorageAvailabilityTest`, `ConcurrentRepairTest`, and one method each of `AbsentDiskTest` and `BackupTest`. Retention would make "the files are kept" always true. The annotation also covers a class's other methods. |
+| 0, as they were written | `MaterializedViewTest` and `QueryHistoryFaultTest`, of which one method each sets a retention |
+| Default again | All other subclasses of `ClusterFixture`, among them `SeededLoadFaultTest`, `CoordinatorFailureTest`, `ResizeTest`, `RowChangeMaintenanceTest`, `TemporaryTableFaultTest` and `StoredClusterTest` |
+
+## Other modified tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `MemoryPoolTest` | The cache may fill 95%, not 80%. A brief peak is ended by the grant's reclaimer, since a futile eviction is now skipped. | As strict: exact sizes, and two new methods |
+| `BufferCacheTest` | A smaller pool gives the cache the same 80,000 bytes. | As strict |
+| `ScrubberTest` | A constant count of cache lookups, and a new method for a growing one | As strict |
+| `MemoryPreemptionTest` | The same query is now a constant, and one method is new. | As strict |
+| `DegradationDetectorTest` | A simulated probe only raises the reported rate, as the real one does. | Stricter: the same assertions, and noise |
+| `MoveSpaceTest` against a5db98fe | It also runs without holes, where one method checks only two copies. | Stricter |
+| `LowFreeSpaceTest` | A later rewrite replaces a sleep of 200 ms. 20,000 bytes are free, not 1,000. The old parts must exist, but others may. | As strict for the postponed rewrite; it would miss an extra file. |
+| `AbsentDiskTest` | One method, which waits for deleted files, has no retention. | As strict |
+| Eight classes | `getLiveLoads` has the old meaning of `getStoredLoads`. | As strict |
+| `SqlParserTest` | Another unsupported statement replaces `CREATE MATERIALIZED VIEW`. | As strict |
+| The rest | New methods, layers or constructor arguments | As strict |
+
+## Removed methods
+
+A number marks an expected failure of that bug. Names are shortened.
+
+| Commit | Old method | Replacement | Verdict |
+|---|---|---|---|
+| 086b2560 | `restoredWorkerWithoutUnusedLoads…` | `RestoreDetectorTest`: "b is restored without unused loads, and c is down" | Stricter: each worker's case, and each case's verdict |
+| | `restoredWorkerKeepsItsLoads…` | "b is restored, and c has a substitute" | Stricter |
+| | `workerThatMissedAStart…` | "b missed a start and a removal, and c is down" | Stricter |
+| | `lossOfAnEarlierConfirmation…` | Both scenarios "b lost an earlier confirmation" | Stricter |
+| 4d0758a1 | `loadsAvoidTheOnlyDiskWithoutAPart…` | `LateMountTest.loadAvoidsTheOnlyAbsentDiskOfThree` | Restored on a cluster, since storage no longer decides it |
+| | `directoriesThatWereCopiedToTheParent…` | `directoriesThatWereCopiedToAnother…` | Stricter: the originals are refused. |
+| | `loadAvoidsABindMount…` (750) | `loadAvoidsWorkersWhoseOnlyDisksAreAbsent` | Partial; see above |
+| | `sketchesRevealOtherValues…` | `refusesOtherValuesOfEqualSizeWithoutAReplica` | Mechanism deleted. Stricter if the replica is down; no check is left if it is lost. |
+| | `refusesOnlyTheReplicaThatHasAnUnknownValue` | `refusesBothReplicasIfOnlyTheirChecksumsDiffer` | Mechanism deleted. As safe, but the intact replica is refused too. |
+| 5856e4d3 | `lostDefinitionIsNoticedAlthoughNoWorkerRan` (301) | `definitionSurvivesTheRollbackOfAQuorum…` | Stricter for three coordinators. The old case had one, and is neither fixed nor tested. |
+| | `duplicateCannotConnectWhile…` | `displacedProcessIsRefusedAtOnceAndAfterARestart`, and a check that the duplicate is refused after the original returns | Mechanism deleted; the outcome is checked. |
+| 483b29c0 | `rewriteThatDoesNotFitIsListed…` | `rewriteThatDoesNotFitRunsOnceItFits` | As strict: it checks files, not the deleted list. |
+| | `copyRestoresADeletedSectionInPlace…` | `deletedSectionsReturnBeforeTheRewrite` | No restore is in place now. It compares rows, not their count. |
+| | `temporaryCopiesLeaveNoSparseFile…` | `replacementAmongFiveWorkersEnds` | Same body, more assertions; see bug 1411 |
+| | `sectionOfATruncatedFormat2File…` (6) | `FileUpgradeTest.format2LoadSurvives…` | Holds only after the file's upgrade |
+| 5bafbdfe | `lastPlanAfterAnError…` | `planAfterAnErrorCopiesNoInput…` | As strict, and for the first plan |
+| | `subqueryBehindManyOthers…` (72), `joinKey…Inequality…` (114) | `FailingJoinKeyTest` | Stricter: exact rows |
+| | `joinKey…AboveDistinct…`, `joinKey…PlainScalar…` (114) | `fallible_keys.sql` | Stricter: exact rows |
+| 353b15a6 | `textFileWithoutHeader…`, `columnOfOnlyGroupedIntegers…` (86) | `AmbiguousTextTest.refusesText` | Stricter: the message too |
+| | `totalOfTwoRows…` (86), `flippedBitInPage…` (101) | `UndetectableInputTest` | Not fixed |
+| d3dc2215 | `queryOutlastsCrashes…` (93) | `onlyQueryFailsAfterTwoCrashesOfAnyCause` | Not fixed |
+| | `unneededOperand…` (115), `filterSeesTheSetting…` (472), `sumOfReals…` (87) | `DocumentedDifferenceTest` | Not fixed |
+| | `createdColumnHasTheScale…` (323) | `createdColumnHasNoScale…` | Not fixed |
+| 723d1dc9 | `lateRetryMayLoad…`, `outerNameIsNotCaptured…` (84) | `lateRetryInto…IsRefused`, `addedColumnCapturesAnOuterName` | Not fixed |
+| f074bedd | `showsQueryAsLost…` | `showsOutcomeAsUnknown…` | As strict |
+
+"Not fixed" applies to nine methods. Each replacement has the same input, and asserts the former symptom exactly, as a documented limit.
