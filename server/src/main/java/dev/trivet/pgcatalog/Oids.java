@@ -44,6 +44,11 @@ final class Oids {
     return Objects.requireNonNull(oidsById.get(objectId));
   }
 
+  /** Rules take the upper half of the range, since clients join on OIDs without their class. */
+  static int getRuleOid(int viewOid) {
+    return Integer.MAX_VALUE - (viewOid - FIRST_USER_OID);
+  }
+
   private static int allocateOid(long id, Set<Integer> usedOids) {
     int oid = FIRST_USER_OID + Math.floorMod(Long.hashCode(id), 1 << 30);
     while (!usedOids.add(oid)) {

@@ -55,6 +55,8 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
       case "pg_views" -> describeRelations(ObjectKind.VIEW, "viewname", "viewowner");
       case "pg_matviews" ->
           describeRelations(ObjectKind.MATERIALIZED_VIEW, "matviewname", "matviewowner");
+      case "pg_rewrite" -> new ViewRuleRows(objects).describeRules();
+      case "pg_depend" -> new ViewRuleRows(objects).describeDependencies();
       case "pg_stat_user_tables" ->
           objects
               .streamRelations()

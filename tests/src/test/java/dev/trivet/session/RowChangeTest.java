@@ -46,6 +46,7 @@ class RowChangeTest extends SqlClientTestBase {
           DELETE FROM @ WHERE id > 10; 990; 10|55|45
           DELETE FROM @ a USING @ b WHERE a.id = b.amount; 9; 991|500455|4455
           WITH m AS (SELECT max(id) FROM @) DELETE FROM @ WHERE id IN (TABLE m); 1; 999|499500|4500
+          MERGE INTO @ USING generate_series(999, 1001) k ON id = k WHEN MATCHED AND k = 999 THEN DELETE WHEN MATCHED THEN UPDATE SET amount = 2 WHEN NOT MATCHED THEN INSERT VALUES (k, 1); 3; 1000|500502|4494
           UPDATE @ SET amount = 1 WHERE id < 0; 0; 1000|500500|4500
           UPDATE @ SET id = id + 1, amount = DEFAULT; 1000; 1000|501500|null
           UPDATE @ SET (id, amount) = (amount, id) WHERE id = 13; 1; 1000|500490|4510
@@ -75,6 +76,7 @@ class RowChangeTest extends SqlClientTestBase {
           DELETE FROM @ RETURNING id; 0A000
           WITH d AS (DELETE FROM @) SELECT 1; 0A000
           DELETE FROM system.loads; 42809
+          MERGE INTO system.loads USING @ ON true WHEN MATCHED THEN DELETE; 42809
           CALL trivet.withdraw_load('@'); 42704
           """)
   void failsWithoutAnyChange(String sql, String expectedState) {
@@ -163,6 +165,36 @@ class RowChangeTest extends SqlClientTestBase {
     }
     client.execute("COMMIT");
     assertTotals(client, "501|250500|507");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"READ COMMITTED", "REPEATABLE READ"})
+  void mergeConflictsOnlyWithAChangeOfTheSameRow(String isolation) throws SQLException {
+    String merge =
+        "BEGIN ISOLATION LEVEL "
+            + isolation
+            + "; MERGE INTO @ USING generate_series(0, 1) k ON id = k WHEN MATCHED THEN UPDATE SET amount = 99 WHEN NOT MATCHED THEN INSERT VALUES (k, 99)";
+    try (SqlClient other = connectWith("")) {
+      executeSql(client, merge);
+      executeSql(other, "UPDATE @ SET amount = 0 WHERE id = 1");
+      client.assertError("COMMIT", "40001", table);
+      assertTotals(client, "1000|500500|4499");
+      executeSql(client, merge);
+      executeSql(other, "UPDATE @ SET amount = 0 WHERE id = 2");
+      client.execute("COMMIT");
+      assertTotals(client, "1001|500500|4695");
+    }
+  }
+
+  @Test
+  void mergeRefusesToInsertUnderALoadLabel() throws SQLException {
+    executeSql(client, "BEGIN; SET LOCAL trivet.load_label = '@'");
+    client.assertError(
+        "MERGE INTO "
+            + table
+            + " USING (SELECT 0 AS k) s ON id = k WHEN NOT MATCHED THEN INSERT VALUES (k)",
+        "0A000",
+        "trivet.load_label");
   }
 
   @Test

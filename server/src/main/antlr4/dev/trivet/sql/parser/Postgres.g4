@@ -137,8 +137,16 @@ rowChange
   : ( 'delete' 'from' changedTable ('using' fromItem (',' fromItem)*)?
     | 'update' changedTable 'set' assignment (',' assignment)* ('from' fromItem (',' fromItem)*)?
     ) ('where' where=expression)?
+  | 'merge' 'into' changedTable 'using' fromItem 'on' on=expression mergeClause+
   ;
 
+mergeClause
+  : 'when' matched='matched' ('and' condition=expression)? 'then'
+    ('update' 'set' assignment (',' assignment)* | delete='delete' | 'do' 'nothing')
+  | 'when' 'not' 'matched' ('and' condition=expression)? 'then' (mergeInsert | 'do' 'nothing')
+  ;
+
+mergeInsert: 'insert' (nameList? 'values' '(' expression (',' expression)* ')' | 'default' 'values');
 changedTable: 'only'? qualifiedName ('as'? identifier)?;
 assignment: (identifier | nameList) '=' expression;
 
@@ -397,6 +405,7 @@ unreservedKeyword
   | 'concurrently' | 'refresh'
   | 'global' | 'preserve' | 'temp' | 'temporary'
   | 'of' | 'system' | 'system_time' | 'undrop'
+  | 'do' | 'matched' | 'merge' | 'nothing'
   ;
 
 // Valid as the name of a column, but not of a function or a type.

@@ -6,6 +6,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.statistics.TableStatistics;
@@ -27,10 +28,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One DELETE or UPDATE: a deletion load that marks the old rows, and for an UPDATE a load of the
- * new ones. The deletion load runs from before the statement's snapshot until the transaction ends,
- * which keeps compaction from changing the rows' addresses. If the transaction's snapshot is older
- * and compaction has changed them already, a second deletion load has the current addresses.
+ * One DELETE, UPDATE or MERGE: a deletion load that marks the old rows, and a load of any new ones.
+ * The deletion load runs from before the statement's snapshot until the transaction ends, which
+ * keeps compaction from changing the rows' addresses. If the transaction's snapshot is older and
+ * compaction has changed them already, a second deletion load has the current addresses.
  */
 public final class RowChange {
   /**
@@ -93,7 +94,35 @@ public final class RowChange {
             }));
   }
 
-  /** Returns the finished update load as a table, once, so that its statistics are not retained. */
+  /**
+   * Begins the load of a MERGE's actions, which is never committed. It has the columns of an update
+   * load, and before the hidden ones whether the row is deleted.
+   */
+  public Load beginActionLoad() {
+    List<TableLayout.ColumnLayout> columns = new ArrayList<>(table.layout().columns());
+    columns.add(new TableLayout.ColumnLayout("is_deletion", DataType.BOOLEAN, true));
+    return startLoad(
+        new LoadDefinition(
+            createTarget(
+                HiddenColumn.extendLayout(table.layout().withColumns(columns), HiddenColumn.COUNT)),
+            null,
+            false,
+            StoredColumns.IDENTITY,
+            (finished, statistics) -> {
+              updateLoad = finished;
+              updateStatistics = statistics;
+            }));
+  }
+
+  /** Aborts {@code load}, which is not staged, or the load that has restarted it. */
+  public void discardLoad(Load load) {
+    transaction.abortLoads(List.of(load.getDefinition()));
+  }
+
+  /**
+   * Returns the finished update or action load as a table, once, so that its statistics are not
+   * retained.
+   */
   public InternalTable takeUpdatedRows(CatalogState state) {
     Load load = Objects.requireNonNull(updateLoad);
     Table rows =

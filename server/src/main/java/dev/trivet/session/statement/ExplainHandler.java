@@ -27,7 +27,7 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
     implements StatementHandler {
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
-    if (explain.statement() instanceof Statement.ChangeRows change && !explain.analyze()) {
+    if (explain.statement() instanceof Statement.RowModification change && !explain.analyze()) {
       RowChangeCommands.Target target =
           RowChangeCommands.Target.create(
               context, context.getResolver().getWritableTable(change.table()));

@@ -14,6 +14,21 @@ public sealed interface Statement {
   /** {@code columnNames} is empty if the statement lists none. */
   record Insert(QualifiedName table, List<String> columnNames, Query query) implements Statement {}
 
+  /** A statement that can delete or replace rows of its table. */
+  sealed interface RowModification extends Statement {
+    QualifiedName table();
+  }
+
+  /** MERGE. {@code condition} joins {@code source} to the table. */
+  record Merge(
+      List<Query.CommonTable> commonTables,
+      QualifiedName table,
+      @Nullable String alias,
+      FromItem source,
+      SqlExpression condition,
+      List<MergeClause> clauses)
+      implements RowModification {}
+
   /**
    * UPDATE, or DELETE if there are no {@code assignments}.
    *
@@ -26,7 +41,7 @@ public sealed interface Statement {
       List<Assignment> assignments,
       List<FromItem> from,
       @Nullable SqlExpression where)
-      implements Statement {
+      implements RowModification {
     public boolean isUpdate() {
       return !assignments.isEmpty();
     }
@@ -171,7 +186,7 @@ public sealed interface Statement {
   /** {@code target} is {@code ALL}, {@code PLANS}, {@code SEQUENCES} or {@code TEMP}. */
   record Discard(String target) implements Statement {}
 
-  /** PREPARE of a {@link Select}, an {@link Insert} or a {@link ChangeRows}. */
+  /** PREPARE of a {@link Select}, an {@link Insert} or a {@link RowModification}. */
   record Prepare(String name, List<TypeName> parameterTypes, Statement statement)
       implements Statement {}
 

@@ -150,9 +150,28 @@ public final class Binder {
         createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindInsert(insert).query()));
   }
 
-  /** See {@link RowChangeBinder#bindChange}. */
-  public BoundQuery bindRowChange(Table table, Statement.ChangeRows change) {
-    return bindRows(table, binder -> binder.bindChange(change));
+  /** See {@link RowChangeBinder#bindChange} and {@link MergeBinder#bindActions}. */
+  public BoundQuery bindRowChange(Table table, Statement.RowModification statement) {
+    return switch (statement) {
+      case Statement.ChangeRows change -> bindRows(table, binder -> binder.bindChange(change));
+      case Statement.Merge merge ->
+          bindRelation(binding -> new MergeBinder(binding, table, merge).bindActions());
+    };
+  }
+
+  /** See {@link MergeActionBinder#bindDuplicate}. */
+  public BoundQuery bindMergeDuplicate(Table actions) {
+    return bindRelation(binding -> new MergeActionBinder(binding, actions).bindDuplicate());
+  }
+
+  /** See {@link MergeActionBinder#bindOldRows}. */
+  public BoundQuery bindMergeOldRows(Table actions) {
+    return bindRelation(binding -> new MergeActionBinder(binding, actions).bindOldRows());
+  }
+
+  /** See {@link MergeActionBinder#bindNewRows}. */
+  public BoundQuery bindMergeNewRows(Table actions) {
+    return bindRelation(binding -> new MergeActionBinder(binding, actions).bindNewRows());
   }
 
   /** See {@link RowChangeBinder#bindWithdrawal}. */
@@ -175,8 +194,12 @@ public final class Binder {
   }
 
   private BoundQuery bindRows(Table table, Function<RowChangeBinder, Relation> step) {
-    Relation rows = step.apply(new RowChangeBinder(context, table));
-    return createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindRows(table, step));
+    return bindRelation(binding -> step.apply(new RowChangeBinder(binding, table)));
+  }
+
+  private BoundQuery bindRelation(Function<BindContext, Relation> step) {
+    Relation rows = step.apply(context);
+    return createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindRelation(step));
   }
 
   public List<DataType> getViewTypes(View view) {

@@ -173,7 +173,7 @@ final class FromBinder {
             : List.of());
   }
 
-  private PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {
+  PlanNode join(JoinType type, PlanNode left, PlanNode right, Expression condition) {
     if (context.getPlans().containsSubquery(condition)) {
       return joinWithSubquery(type, left, right, condition);
     }

@@ -62,13 +62,19 @@ final class InsertBinder {
   }
 
   private void checkColumnCount(int valueCount, int targetCount) {
-    if (valueCount > targetCount || (valueCount < targetCount && !insert.columnNames().isEmpty())) {
+    checkColumnCount(
+        valueCount, targetCount, !insert.columnNames().isEmpty(), insert.table().position());
+  }
+
+  static void checkColumnCount(
+      int valueCount, int targetCount, boolean hasColumnList, int position) {
+    if (valueCount > targetCount || (valueCount < targetCount && hasColumnList)) {
       throw new SqlException(
           SqlState.SYNTAX_ERROR,
           valueCount > targetCount
               ? "INSERT has more expressions than target columns"
               : "INSERT has more target columns than expressions",
-          insert.table().position());
+          position);
     }
   }
 }

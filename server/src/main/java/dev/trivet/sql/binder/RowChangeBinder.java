@@ -22,6 +22,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the queries of a DELETE or an UPDATE. The statistics of {@code table} cover its hidden
@@ -44,15 +45,7 @@ record RowChangeBinder(BindContext context, Table table) {
   Relation bindChange(Statement.ChangeRows change) {
     Scope outer = new QueryBinder(context).bindCommonTables(change.commonTables(), Scope.EMPTY);
     Relation target = bindTarget(change.isUpdate() ? Privilege.UPDATE : Privilege.DELETE);
-    Relation visible = target.selectFirstColumns(table.layout().columns().size());
-    String alias = change.alias();
-    Namespace names =
-        Namespace.of(visible.names(), visible.columns())
-            .nameTable(
-                alias == null
-                    ? context.getSnapshot().getState().getSchema(table).getLocalName()
-                    : null,
-                alias == null ? table.name() : alias);
+    Namespace names = createNamespace(target, change.alias());
     PlanBuilder builder = new PlanBuilder(context.getPlans(), target.plan());
     boolean hasJoin = !change.from().isEmpty();
     if (hasJoin) {
@@ -66,9 +59,7 @@ record RowChangeBinder(BindContext context, Table table) {
           new ExpressionBinder(context, scope, "WHERE").bindCondition(change.where()));
     }
     List<Expression> values = bindValues(change.assignments(), target, scope);
-    if (!Collections.disjoint(context.getReferencesFrom(0), target.columns())) {
-      context.getRelationUses().add(new RelationUse(table, Privilege.SELECT, null, 0));
-    }
+    recordColumnReads(target);
     List<Column> address = getAddress(target);
     if (!change.isUpdate()) {
       return groupAddresses(
@@ -106,15 +97,38 @@ record RowChangeBinder(BindContext context, Table table) {
     return groupAddresses(rows.plan(), getAddress(rows));
   }
 
-  private Relation bindTarget(Privilege privilege) {
+  Namespace createNamespace(Relation target, @Nullable String alias) {
+    Relation visible = target.selectFirstColumns(table.layout().columns().size());
+    return Namespace.of(visible.names(), visible.columns())
+        .nameTable(
+            alias == null ? context.getSnapshot().getState().getSchema(table).getLocalName() : null,
+            alias == null ? table.name() : alias);
+  }
+
+  /** Requires SELECT if an expression that is already bound reads a column of {@code target}. */
+  void recordColumnReads(Relation target) {
+    if (!Collections.disjoint(context.getReferencesFrom(0), target.columns())) {
+      requirePrivilege(Privilege.SELECT);
+    }
+  }
+
+  void requirePrivilege(Privilege privilege) {
     context.getRelationUses().add(new RelationUse(table, privilege, null, 0));
+  }
+
+  private Relation bindTarget(Privilege privilege) {
+    requirePrivilege(privilege);
+    return bindTargetScan();
+  }
+
+  Relation bindTargetScan() {
     context.getPlans().countTable();
     context.getRelationIds().add(table.id());
     return new RelationBinder(context)
         .bindScan(table, HiddenColumn.extendLayout(table.layout(), HiddenColumn.COUNT));
   }
 
-  private List<Expression> bindValues(
+  List<Expression> bindValues(
       List<Statement.Assignment> assignments, Relation target, Scope scope) {
     List<Expression> values = new ArrayList<>(target.columns());
     Set<Integer> assignedIndexes = new LinkedHashSet<>();
@@ -138,15 +152,20 @@ record RowChangeBinder(BindContext context, Table table) {
     return values;
   }
 
-  private Relation groupAddresses(PlanNode plan, List<Column> address) {
+  Relation groupAddresses(PlanNode plan, List<Column> address) {
+    return queryAddresses(WORDS_QUERY, plan, address);
+  }
+
+  /** Binds {@code sql}, whose table "addresses" has the {@code address} of each row. */
+  Relation queryAddresses(String sql, PlanNode plan, List<Column> address) {
     Relation addresses = Relation.of(context.getPlans().share(Plans.select(plan, address)));
     return new QueryBinder(context)
         .bindQuery(
-            SqlParser.parseQuery(WORDS_QUERY),
+            SqlParser.parseQuery(sql),
             Scope.EMPTY.withCommonTables(Map.of("addresses", addresses)));
   }
 
-  private static List<Column> getAddress(Relation rows) {
+  static List<Column> getAddress(Relation rows) {
     return rows.columns()
         .subList(rows.columns().size() - ADDRESS_COLUMN_COUNT, rows.columns().size());
   }

@@ -7,19 +7,23 @@ import dev.trivet.catalog.ObjectKind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Alteration;
+import dev.trivet.sql.ast.MergeClause;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
 import dev.trivet.sql.parser.PostgresParser.AssignmentContext;
 import dev.trivet.sql.parser.PostgresParser.ColumnChangeContext;
+import dev.trivet.sql.parser.PostgresParser.MergeClauseContext;
+import dev.trivet.sql.parser.PostgresParser.MergeInsertContext;
 import dev.trivet.sql.parser.PostgresParser.QueryContext;
 import dev.trivet.sql.parser.PostgresParser.RenamingContext;
 import dev.trivet.sql.parser.PostgresParser.RowChangeContext;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Converts DELETE, UPDATE and ALTER TABLE. */
+/** Converts DELETE, UPDATE, MERGE and ALTER TABLE. */
 final class ChangeStatementBuilder {
   private ChangeStatementBuilder() {}
 
@@ -27,13 +31,20 @@ final class ChangeStatementBuilder {
     RowChangeContext change = query.rowChange();
     QueryBuilder queries = new QueryBuilder();
     ExpressionBuilder expressions = queries.getExpressionBuilder();
+    if (change.on != null) {
+      return new Statement.Merge(
+          queries.buildCommonTables(query),
+          getQualifiedName(change.changedTable().qualifiedName()),
+          Tokens.getOptionalName(change.changedTable().identifier()),
+          queries.buildFromItem(change.fromItem(0)),
+          expressions.build(change.on),
+          buildMergeClauses(change.mergeClause(), expressions));
+    }
     return new Statement.ChangeRows(
         queries.buildCommonTables(query),
         getQualifiedName(change.changedTable().qualifiedName()),
         Tokens.getOptionalName(change.changedTable().identifier()),
-        change.assignment().stream()
-            .flatMap(assignment -> buildAssignments(assignment, expressions))
-            .toList(),
+        buildSetClause(change.assignment(), expressions),
         change.fromItem().stream().map(queries::buildFromItem).toList(),
         expressions.buildOptional(change.where));
   }
@@ -55,6 +66,48 @@ final class ChangeStatementBuilder {
         alter.renaming() == null
             ? alter.columnChange().stream().map(ChangeStatementBuilder::buildColumnChange).toList()
             : List.of(buildRenaming(alter.renaming())));
+  }
+
+  private static List<MergeClause> buildMergeClauses(
+      List<MergeClauseContext> contexts, ExpressionBuilder expressions) {
+    List<MergeClause> clauses = new ArrayList<>();
+    for (MergeClauseContext clause : contexts) {
+      boolean isMatched = clause.matched != null;
+      if (clauses.stream()
+          .anyMatch(earlier -> earlier.isMatched() == isMatched && earlier.condition() == null)) {
+        throw new SqlException(
+            SqlState.SYNTAX_ERROR,
+            "unreachable WHEN clause specified after unconditional WHEN clause",
+            Tokens.getPosition(clause));
+      }
+      clauses.add(
+          new MergeClause(
+              isMatched,
+              expressions.buildOptional(clause.condition),
+              buildMergeAction(clause, expressions)));
+    }
+    return List.copyOf(clauses);
+  }
+
+  private static MergeClause.Action buildMergeAction(
+      MergeClauseContext clause, ExpressionBuilder expressions) {
+    MergeInsertContext insert = clause.mergeInsert();
+    if (insert != null) {
+      return new MergeClause.Insert(
+          insert.nameList() == null ? List.of() : Tokens.getNames(insert.nameList()),
+          insert.expression().stream().map(expressions::build).toList());
+    }
+    if (!clause.assignment().isEmpty()) {
+      return new MergeClause.Update(buildSetClause(clause.assignment(), expressions));
+    }
+    return clause.delete == null ? new MergeClause.DoNothing() : new MergeClause.Delete();
+  }
+
+  private static List<Statement.Assignment> buildSetClause(
+      List<AssignmentContext> assignments, ExpressionBuilder expressions) {
+    return assignments.stream()
+        .flatMap(assignment -> buildAssignments(assignment, expressions))
+        .toList();
   }
 
   private static Stream<Statement.Assignment> buildAssignments(

@@ -27,7 +27,7 @@ final class UnsupportedSyntax {
   /** Matches from the first token of a statement. Group 1 is the feature's name. */
   private static final Pattern STATEMENT =
       Pattern.compile(
-          "(?:EXPLAIN (?:ANALYZE )?)?(MERGE|DO|LISTEN|NOTIFY|LOCK"
+          "(?:EXPLAIN (?:ANALYZE )?)?(DO|LISTEN|NOTIFY|LOCK"
               + "|COMMENT ON (?!(?:TABLE|VIEW|MATERIALIZED|COLUMN|SCHEMA|DATABASE|ROLE) )\\w+"
               + "|LOAD|CHECKPOINT|CLUSTER|REINDEX|IMPORT|SECURITY LABEL"
               + "|SET CONSTRAINTS|PREPARE TRANSACTION|(?:COMMIT|ROLLBACK) (?:PREPARED|AND CHAIN)"

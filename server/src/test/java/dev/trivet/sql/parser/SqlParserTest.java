@@ -150,7 +150,7 @@ final class SqlParserTest {
       textBlock =
           """
           UPDATE t SET a = 1 RETURNING a | RETURNING
-          SELECT 1; MERGE INTO t | MERGE
+          SELECT 1; LOCK TABLE t | LOCK
           ALTER TABLE t ALTER COLUMN b TYPE int | ALTER TABLE ... ALTER
           ALTER MATERIALIZED VIEW v CLUSTER ON i | ALTER MATERIALIZED VIEW
           CREATE TEMP SEQUENCE s | CREATE TEMP SEQUENCE

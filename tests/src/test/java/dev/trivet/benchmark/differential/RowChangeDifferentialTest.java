@@ -18,9 +18,10 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs seeded writes on PostgreSQL and on a cluster that compacts, splits and loses workers. */
 @Tag("external")
@@ -81,11 +82,36 @@ class RowChangeDifferentialTest {
                   "NOT EXISTS (SELECT FROM {table} s WHERE s.id = t.id AND s.amount > t.amount)",
                   "t.amount > (SELECT avg(amount) FROM {table} s WHERE s.id = t.id)"));
 
+  private static final Map<String, List<String>> MERGE_RULES =
+      Map.of(
+          "statement_or_merge",
+              List.of(
+                  "{statement}", "MERGE INTO {table} t USING ({source}) u ON t.id = u.k {clauses}"),
+          "source",
+              List.of(
+                  "SELECT id + {digit} AS k, max(amount) AS v FROM {table} GROUP BY 1",
+                  "SELECT i * 2 AS k, i % 9 AS v FROM generate_series(1, 2{digit}{digit}) i",
+                  "SELECT 1{digit} AS k, {digit} AS v UNION ALL SELECT 1{digit}, {digit}"),
+          "clauses",
+              List.of(
+                  "WHEN MATCHED THEN {matched} WHEN NOT MATCHED THEN {unmatched}",
+                  "WHEN MATCHED AND {condition} THEN {matched}",
+                  "WHEN NOT MATCHED AND v > {digit} THEN {unmatched} WHEN NOT MATCHED THEN {unmatched}",
+                  "WHEN MATCHED AND {condition} THEN {matched} WHEN NOT MATCHED THEN {unmatched} WHEN MATCHED AND v > {digit} THEN {matched}"),
+          "matched",
+              List.of("UPDATE SET {assignment}", "UPDATE SET amount = v", "DELETE", "DO NOTHING"),
+          "unmatched",
+              List.of(
+                  "INSERT (id, amount) VALUES (k, v)",
+                  "INSERT (note, day, id) VALUES ('n' || v, DATE '2024-01-01' + k % 40, k + 1)",
+                  "DO NOTHING"));
+
   private final SplittableRandom random = new SplittableRandom(SEED);
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"statement", "statement_or_merge"})
   @Timeout(1200)
-  void tablesMatchPostgresqlAfterEveryStatement(@TempDir Path directory)
+  void tablesMatchPostgresqlAfterEveryStatement(String startRule, @TempDir Path directory)
       throws IOException, SQLException {
     try (InProcessCluster cluster =
             InProcessCluster.start(
@@ -115,7 +141,7 @@ class RowChangeDifferentialTest {
         } else if (index % 100 == 90) {
           cluster.startNode("worker-1");
         }
-        String sql = expandRule("statement");
+        String sql = expandRule(startRule);
         List<String> expected = fetchResult(reference, sql);
         assertThat(fetchResult(trivet, sql)).as("statement %d: %s", index, sql).isEqualTo(expected);
         changeCount += expected.getFirst().matches("[1-9]\\d* rows") ? 1 : 0;
@@ -137,7 +163,7 @@ class RowChangeDifferentialTest {
   }
 
   private static List<String> getAlternatives(String rule) {
-    return Objects.requireNonNull(RULES.get(rule));
+    return Objects.requireNonNull(RULES.getOrDefault(rule, MERGE_RULES.get(rule)));
   }
 
   /** Returns the sorted rows, the update count, or the SQLSTATE after a rollback. */
@@ -149,7 +175,7 @@ class RowChangeDifferentialTest {
     } catch (SQLException error) {
       Jdbc.execute(connection, "ROLLBACK");
       return List.of(
-          error.getSQLState().matches("(22|23|42)...") ? error.getSQLState() : error.toString());
+          error.getSQLState().matches("(21|22|23|42)...") ? error.getSQLState() : error.toString());
     }
   }
 }
