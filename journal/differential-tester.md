@@ -68,3 +68,26 @@ first one's seeds, so it confirms the fix and is not a new sample.
   answered it within a second, so a better join order existed, but Trivet's estimates cannot see
   that a computed column is constant. The generator now assumes the worst and redraws a query whose
   joins may exceed a million rows, so it does not test such plans.
+
+## Reused answers
+
+A tester (a model) who wrote none of the result cache compared its answers, as text, with those of
+`trivet.result_cache = off`, on a packaged cluster of three workers. The generator is not in the repository.
+Each schema had three small tables, about 35 queries and 8 materialized views, and up to 8 rounds of
+appends (ascending, equal, late and NULL keys), deletes, updates, `TRUNCATE`, `ALTER` and rollbacks.
+
+| Build | Schemas | Query comparisons | Refresh comparisons | Wrong |
+|---|---|---|---|---|
+| Before the fix of bug 1380 | 32 | 9,294 | 869 | 4, all bug 1380 |
+| After it; 2 of the schemas are repeated | 14 | 3,928 | 339 | 0 |
+
+In 58 of these comparisons both sides rejected the generated query. Of about 1,400 further, hand-written comparisons, two
+differed, again by [bug 1380](bug-1380-groups-from-an-empty-view.md). They covered keys of unequal types, overflow,
+literals and parameters that differ in scale, time zones, roles and revoked grants, temporary tables, `UNDROP`,
+refreshes that read uncommitted rows, and repeatable-read snapshots beside two concurrent loaders. Partway through the
+first row, the history had 1,738 hits, 2,346 incremental answers, 697 from views and 4,680 misses.
+`ReuseDifferentialTest` passed with seeds 1380 and 1381. Dropping the schemas found
+[bug 1381](bug-1381-drop-schema-with-a-materialized-view.md).
+
+Not covered on the packaged cluster: PostgreSQL as the reference, `FOR SYSTEM_TIME AS OF`, text distribution keys,
+resizing, and more than 1,024 loads. Compaction was enabled, but not forced.

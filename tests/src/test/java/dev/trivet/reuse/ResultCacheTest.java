@@ -95,6 +95,19 @@ class ResultCacheTest {
   }
 
   @Test
+  void droppedSchemaRemovesItsCoveringViews() throws SQLException {
+    sql.execute("CREATE SCHEMA reports; CREATE TABLE reports.base AS SELECT id FROM t");
+    for (String name : List.of("a", "total", "z")) {
+      sql.execute(
+          "CREATE MATERIALIZED VIEW reports.%s AS SELECT sum(id) FROM reports.base"
+              .formatted(name));
+    }
+    client.assertReuse("SELECT sum(id) FROM reports.base", Reuse.VIEW);
+    sql.execute("DROP SCHEMA reports CASCADE");
+    sql.assertRows("SELECT count(*) FROM pg_matviews", "0");
+  }
+
+  @Test
   void unrepeatableQueriesBypassTheCache() throws SQLException {
     client.assertReuse(TOTALS, Reuse.MISS);
     client.assertReuse("SELECT count(*) FROM t WHERE random() < 2", null);

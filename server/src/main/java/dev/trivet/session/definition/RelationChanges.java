@@ -117,7 +117,8 @@ public record RelationChanges(DefinitionContext context, Transaction transaction
     if (visitedIds.add(relation.id())) {
       getState()
           .findDependents(relation.id())
-          .forEach(view -> addAfterDependents(view, visitedIds, ordered));
+          .forEach(
+              view -> addAfterDependents(getState().getDefinedRelation(view), visitedIds, ordered));
       ordered.add(relation);
     }
   }
