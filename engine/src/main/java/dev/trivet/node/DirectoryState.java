@@ -50,6 +50,16 @@ record DirectoryState(
     }
   }
 
+  /** Returns the state of an earlier release's directory whose data files may be remnants. */
+  DirectoryState ignoreDataFiles() {
+    return new DirectoryState(
+        observed, outerFileSystemIds, /* hasDataFiles= */ false, /* isFromEarlierRelease= */ true);
+  }
+
+  boolean hasDataFilesWithoutId() {
+    return hasDataFiles && !hasId();
+  }
+
   boolean hasId() {
     return observed.diskId() != DiskIdFile.NO_ID;
   }

@@ -11,6 +11,7 @@ import dev.trivet.node.DiskMessages.GetKnownDisks;
 import dev.trivet.node.DiskMessages.KnownDisks;
 import dev.trivet.node.DiskMessages.PutDiskRecords;
 import dev.trivet.storage.file.DiskCheck;
+import dev.trivet.storage.file.FileRecovery;
 import dev.trivet.storage.table.StorageMessages.ListInventory;
 import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import java.nio.file.Path;
@@ -141,7 +142,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     return new DiskStatus(
         verdicts.refusals.size() < node.getDisks().size(),
         readStates(new HashMap<>()).values().stream()
-            .allMatch(state -> state.hasId() || !state.hasDataFiles()),
+            .noneMatch(DirectoryState::hasDataFilesWithoutId),
         verdicts.refusals.values().stream().sorted().toList());
   }
 
@@ -180,6 +181,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
       node.getRestartRequest().complete(null);
       return;
     }
+    ignorePossibleRemnants(states);
     CatalogReply reply = fetchKnownDisks(states.values());
     states.forEach((disk, state) -> addVerdict(disk, state, reply.known, next));
     List<DiskRecord> records = listRecords(next, reply.known);
@@ -196,6 +198,16 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     }
     if (reply.known.isInitialized()) {
       firstRecord.complete(null);
+    }
+  }
+
+  /** An earlier release can have left data files below the mount point of an absent disk. */
+  private void ignorePossibleRemnants(Map<Disk, DirectoryState> states) {
+    if (states.values().stream().anyMatch(DirectoryState::hasDataFilesWithoutId)) {
+      for (Disk disk : new FileRecovery(List.copyOf(states.keySet())).findPossiblyAbsentDisks()) {
+        states.computeIfPresent(
+            disk, (_, state) -> state.hasDataFilesWithoutId() ? state.ignoreDataFiles() : state);
+      }
     }
   }
 
@@ -252,7 +264,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
           known
               .findRecord(observed.directory())
               .map(recorded -> "its disk is recorded on " + recorded.fileSystemId())
-              .orElse("it is empty and has no recorded disk");
+              .orElse("it may lack data files and has no recorded disk");
       next.refusals.put(
           disk.getRoot(),
           formatRefusal(

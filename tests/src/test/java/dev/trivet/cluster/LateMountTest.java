@@ -3,7 +3,6 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Change;
-import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,11 +55,7 @@ class LateMountTest extends MountFixture {
     loadAndUnmountDisks(2, 2);
     deleteDiskRecords();
     String partName = writeOldParts();
-    List<String> hiddenNames = loadWithoutDisks();
-    ExpectedFailure.assertBugShows(
-        1410,
-        "hidden files",
-        () -> assertThat(hiddenNames).as("hidden files").allMatch(partName::equals));
+    assertThat(loadWithoutDisks()).allMatch(partName::equals);
   }
 
   /** Writes a part of the first load below each mount point, and returns its file name. */
