@@ -15,10 +15,10 @@ queries = {pathlib.Path(name).stem: pathlib.Path(name).read_text() for name in s
 
 
 def append_baskets(count=500):
-    (last_id,) = connection.execute("SELECT max(basket_id) FROM baskets").fetchone()
+    (last_id,) = connection.execute("SELECT max(basket_id) FROM baskets").fetchall()[0]
     with connection.transaction():
         for table in ("baskets", "sales"):
-            columns = connection.execute(f"TABLE {table} LIMIT 0").description[1:]
+            columns = (connection.execute(f"TABLE {table} LIMIT 0").description or [])[1:]
             connection.execute(
                 f"INSERT INTO {table} SELECT basket_id + {count}, {', '.join(c.name for c in columns)}"
                 f" FROM {table} WHERE basket_id > {last_id - count}"
@@ -32,11 +32,11 @@ def run_query(sql, cache):
     milliseconds = 1000 * (time.perf_counter() - start)
     (outcome,) = connection.execute(
         "SELECT result_cache FROM system.queries ORDER BY query_id DESC LIMIT 1 OFFSET 1"
-    ).fetchone()
+    ).fetchall()[0]
     return milliseconds, sorted(map(repr, cursor)), outcome
 
 
-samples = {name: [] for name in queries}
+samples: dict = {name: [] for name in queries}
 for round_index in range(5):
     append_baskets()
     for name, sql in queries.items():
