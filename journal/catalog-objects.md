@@ -3,7 +3,7 @@
 ## Problem
 
 Access was two flags of a user, tested where a statement needed them, so a plain user dropped anyone's table
-([bug 807](bug-807-plain-user-drops-tables.md)). Tables, views and users each had their own path, views referred to
+([bug 807](bugs/bug-807-plain-user-drops-tables.md)). Tables, views and users each had their own path, views referred to
 names, and a rename rewrote the text of every dependent view. The options were compared by reasoning, except where
 a time is given. The scripts of `SessionScriptTest` also run on PostgreSQL 15, so their SQLSTATEs are checked.
 

@@ -50,7 +50,7 @@ after the step does, and repair follows.
 |---|---|---|
 | `SectionStore.writeFile` | A file all of whose sections have been replaced or deleted | The replacement is verified and synced first. A retained file is skipped. After a crash in between, both files exist and the older one is retained. |
 | `FileRewriter` | Goes through `writeFile` | It copies only sections that the worker still has. One that is deleted meanwhile stays deleted. A suspect section keeps the old file. |
-| `SectionEraser` | The chunks of a file's deleted or replaced sections | A section never returns to a file that is not retained. See [bug 441](bug-441-large-file-keeps-unused-space.md). |
+| `SectionEraser` | The chunks of a file's deleted or replaced sections | A section never returns to a file that is not retained. See [bug 441](bugs/bug-441-large-file-keeps-unused-space.md). |
 | `StripedFileWriter.close` | Its own parts, after a failed write | The file id is new, and nothing has reported the file. |
 | `FileRecovery.deleteUnfinishedParts` | `.tmp` parts, at the start | A file is reported only after all its parts are renamed and synced. The directory is locked. |
 | `Disk.retryDeletions` | Files that one of these operations could not delete | They are in no inventory, and their names are never used again. A restart forgets the list. |

@@ -82,12 +82,12 @@ appends (ascending, equal, late and NULL keys), deletes, updates, `TRUNCATE`, `A
 | After it; 2 of the schemas are repeated | 14 | 3,928 | 339 | 0 |
 
 In 58 of these comparisons both sides rejected the generated query. Of about 1,400 further, hand-written comparisons, two
-differed, again by [bug 1380](bug-1380-groups-from-an-empty-view.md). They covered keys of unequal types, overflow,
+differed, again by [bug 1380](bugs/bug-1380-groups-from-an-empty-view.md). They covered keys of unequal types, overflow,
 literals and parameters that differ in scale, time zones, roles and revoked grants, temporary tables, `UNDROP`,
 refreshes that read uncommitted rows, and repeatable-read snapshots beside two concurrent loaders. Partway through the
 first row, the history had 1,738 hits, 2,346 incremental answers, 697 from views and 4,680 misses.
 `ReuseDifferentialTest` passed with seeds 1380 and 1381. Dropping the schemas found
-[bug 1381](bug-1381-drop-schema-with-a-materialized-view.md).
+[bug 1381](bugs/bug-1381-drop-schema-with-a-materialized-view.md).
 
 Not covered on the packaged cluster: PostgreSQL as the reference, `FOR SYSTEM_TIME AS OF`, text distribution keys,
 resizing, and more than 1,024 loads. Compaction was enabled, but not forced.

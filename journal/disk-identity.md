@@ -32,7 +32,7 @@ a running node, also on one file system and on coordinators.
 | Case | Why |
 |---|---|
 | A worker that is no member first starts before its disk is mounted | Nothing has seen the disk, so the state equals that of a worker that is meant to use the parent file system. Requiring `format` would break every released installation procedure, and `format` can precede the mount too. |
-| The first start after an upgrade lacks a disk, an earlier release has also started below that mount point, and either left the [newest partial file](bug-1410-upgrade-accepts-a-mount-point-with-old-parts.md) there or the worker lacks no section | The directory equals that of a healthy worker, which must upgrade without `format`. The file `worker-mounts` of 4b242d6e could decide some of these cases; reading it would keep the mount table for one start. |
+| The first start after an upgrade lacks a disk, an earlier release has also started below that mount point, and either left the [newest partial file](bugs/bug-1410-upgrade-accepts-a-mount-point-with-old-parts.md) there or the worker lacks no section | The directory equals that of a healthy worker, which must upgrade without `format`. The file `worker-mounts` of 4b242d6e could decide some of these cases; reading it would keep the mount table for one start. |
 
 The worker refuses a disk with data that is mounted later, and names both file systems; an empty one catches up from the
 replicas. The hidden files are intact, and `trivet format --keep-data` makes them usable after an unmount.

@@ -1,7 +1,7 @@
 # Errors as values in the plan that runs after an error
 
-**Problem.** Bugs [72](bug-072-unguarded-subqueries-and-sort-keys.md), [114](bug-114-errors-of-window-arguments-and-join-keys.md),
-[640](bug-640-key-guard-before-a-later-filter.md) and [711](bug-711-computed-key-of-a-subquery.md) had one cause. A join decided whether
+**Problem.** Bugs [72](bugs/bug-072-unguarded-subqueries-and-sort-keys.md), [114](bugs/bug-114-errors-of-window-arguments-and-join-keys.md),
+[640](bugs/bug-640-key-guard-before-a-later-filter.md) and [711](bugs/bug-711-computed-key-of-a-subquery.md) had one cause. A join decided whether
 a failing row was needed, although later operators decide that. Each fix copied more of those operators below the join, and left a remainder.
 
 **Design.** The first plan is unchanged, and raises eagerly. In the plan after an error, a value can be an error, and a row can be

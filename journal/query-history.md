@@ -18,4 +18,4 @@ Wrong guesses:
 
 - That a query's profile is final at its end. A failed attempt's last reports arrive later, so the entry now waits for them on another thread.
 - That the columns would not change soon. One was added the same day, and a reopened cluster then failed every batch
-  ([bug 1340](bug-1340-history-columns.md)).
+  ([bug 1340](bugs/bug-1340-history-columns.md)).

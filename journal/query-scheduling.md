@@ -133,7 +133,7 @@ of the two failing runs was repeated and passed, as did 40 further queries.
 40 workers at scale factor 30 ran on 8 cores, with a quarter of `dense-40`'s rates and arrival rate, so 4 s stand for 1 s of the
 profile. The traffic was 48 arrivals, half from `workload/reports`, with no loads and no verification. Other work used the
 machine's other cores. Planning took under 0.1 s. Nearly every long wait was for the memory of a large query, above all of the two
-that [spilled needlessly](bug-1201-full-radix-buffer-spills-all-rows.md).
+that [spilled needlessly](bugs/bug-1201-full-radix-buffer-spills-all-rows.md).
 
 | One run each, same arrivals | Mean | Median | 95th percentile | Disk MB an answer | CPU-seconds an answer |
 |---|---|---|---|---|---|

@@ -29,7 +29,7 @@ two racks is not such a set, because the other must then grant the lease alone. 
 a majority for the lease. Nor is a host, because existing clusters have commits that only one host recorded.
 
 **Unchanged.** `FailureCounter` limits restarts for each process, and `LoadReplicas` replaces all failed replicas in each round,
-so neither depends on the number of lost workers. `CrashCounter` [did](bug-1080-lost-rack-is-taken-for-a-crashing-query.md).
+so neither depends on the number of lost workers. `CrashCounter` [did](bugs/bug-1080-lost-rack-is-taken-for-a-crashing-query.md).
 
 **Evidence.** One run on 24 worker processes, with data of `4b242d6e` that was then labeled with 12 racks. Four clients on the
 surviving coordinators ran joins, `INSERT ... SELECT` and `COPY`. The leader's rack was killed and its directories deleted; after

@@ -25,7 +25,7 @@ worker case occurred 34,935 times.
 | Result | Clusters |
 |---|---|
 | Other foreign workers | 0 |
-| Other suspect or lagging workers, with a missing load and one of the two facts of [bug 752](bug-752-restart-stops-deletion.md) | 10,693 |
+| Other suspect or lagging workers, with a missing load and one of the two facts of [bug 752](bugs/bug-752-restart-stops-deletion.md) | 10,693 |
 | Other suspect or lagging workers otherwise, foreign ones aside | 0 |
 | The old code sent the removal version to a worker with an unknown entry | 33,609 |
 

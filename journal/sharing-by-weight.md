@@ -19,5 +19,5 @@ second, and the backlog is not charged. The history showed no time in the queue,
 
 In the last run, the slowest query of passes 2 and 3 grew 1.32 and 1.24 times. Pass 1 had two outliers, of 5.7 and 12.4 s for queries of 0.7 and 0.8 s,
 while the backlog advanced at its usual rate. Their cause is unknown: a full test run had just begun on the same cores, and
-[bug 1340](bug-1340-history-columns.md) lost their plans. One candidate is a predicted time that contention had inflated beyond the backlog's older
+[bug 1340](bugs/bug-1340-history-columns.md) lost their plans. One candidate is a predicted time that contention had inflated beyond the backlog's older
 predictions. If a quiet machine shows them too, compare `queued_seconds` and the prediction in `plan`, and try a larger debt.

@@ -17,7 +17,7 @@ result or a replicated table, grows 30 times instead.
 
 ## The prediction, written before the run
 
-Seconds on `terabyte-24`, keyed: each model's time in docs/performance.md, times its `time_factor`, over 1.5. `siltmark-240` is at
+Seconds on `terabyte-24`, keyed: each model's time in docs/performance/queries.md, times its `time_factor`, over 1.5. `siltmark-240` is at
 `2cd86d88`. `real-node-2` is at the older `dd3f90b2`, and has no run with the cache on.
 
 | Query | Cache off: `siltmark-240` | Cache off: `real-node-2` | Cache on: `siltmark-240` |
@@ -48,7 +48,7 @@ and q03, whose 2.4M result rows pass through one coordinator.
 ## The run
 
 One cluster at `cdda60ac`: 24 worker machines and two for the coordinators and clients, for 79 minutes and 270 core-hours.
-[docs/scaling.md](../docs/scaling.md#1-tb-on-24-machines) has the times. The cache-off figures have two timed runs in place of three, to shorten the run.
+[docs/performance/scaling.md](../docs/performance/scaling.md#1-tb-on-24-machines) has the times. The cache-off figures have two timed runs in place of three, to shorten the run.
 The random layout was not run.
 
 | Prediction | Result |
@@ -105,9 +105,9 @@ One run of `EXPLAIN ANALYZE` each. "Disk" is the mean busy time of the two-disk 
 | Finding | State |
 |---|---|
 | [Compression was priced as twice the CPU time](exchange-compression.md#a-wrong-guess-compression-doubles-the-cpu-time) | Fixed after the run; not measured on these machines |
-| [Bug 1281](bug-1281-drained-buffers-stall-an-exchange.md): workers stall an exchange in turn | Open |
-| [Bug 1282](bug-1282-cached-scans-avoid-one-disk-workers.md): cached scans leave one-disk workers idle | Open |
-| [Bug 1283](bug-1283-link-calibration-is-low.md): the calibrated link rate is a third of the real one | Open |
+| [Bug 1281](bugs/bug-1281-drained-buffers-stall-an-exchange.md): workers stall an exchange in turn | Open |
+| [Bug 1282](bugs/bug-1282-cached-scans-avoid-one-disk-workers.md): cached scans leave one-disk workers idle | Open |
+| [Bug 1283](bugs/bug-1283-link-calibration-is-low.md): the calibrated link rate is a third of the real one | Open |
 
 My first guess for q12 was the collector, because the processes used 2.5 times the query's CPU time. The pauses were under 4 s a minute.
 The extra CPU time was compression, and the extra wait was bug 1281.

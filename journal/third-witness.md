@@ -1,23 +1,23 @@
 # A third witness for commits and for coordinators
 
 **Problem.** A Raft quorum is two disks and two processes. They can be rolled back together
-([bug 301](bug-301-unrecorded-definition.md)), or be replaced and resume together ([bug 510](bug-510-replaced-coordinator-votes.md)).
+([bug 301](bugs/bug-301-unrecorded-definition.md)), or be replaced and resume together ([bug 510](bugs/bug-510-replaced-coordinator-votes.md)).
 The fence inferred a replacement from 6 s without a connection, and reversed it for whichever process a dial reached. Bugs 563 and 581
-each added a rule to that, and [bug 720](bug-720-redial-uses-stale-address.md) stayed open.
+each added a rule to that, and [bug 720](bugs/bug-720-redial-uses-stale-address.md) stayed open.
 
 ## Design
 
 | Class | Rule | Deleted |
 |---|---|---|
 | `CommitWitnesses` | A commit is acknowledged once two workers or all coordinators have its version. Otherwise it gives 08007. | Success with fewer records, or after a cancellation |
-| `CoordinatorLease` | A snapshot is used only with grants of the last 12 s from all coordinators, most workers, or [all outside one host](bug-900-lost-host-ends-the-lease.md). | |
+| `CoordinatorLease` | A snapshot is used only with grants of the last 12 s from all coordinators, most workers, or [all outside one host](bugs/bug-900-lost-host-ends-the-lease.md). | |
 | `CoordinatorFence` | A process is refused as soon as another has connected with its node id, whichever side dials. A separate connection asks the configured address. A newer process there replaces the older ones permanently, and all nodes are told. | The 6 s timer, the exemption of a dialed process, the disconnect and redial, the count of missed dials, and the rejection of dialers during a redial |
 
 The rule for commits covers loads too. Before, a load whose holders failed just after the commit was acknowledged with no record.
 
 **Why the two kinds of lease exclude each other.** All coordinators and most workers have no node in common. But two new processes
 are no verified quorum, so they serve only after all workers but one have been compared with their catalog
-([bug 84](bug-084-rolled-back-catalog-answers.md)). The same connections tell those workers of the replacement. That message is not
+([bug 84](bugs/bug-084-rolled-back-catalog-answers.md)). The same connections tell those workers of the replacement. That message is not
 awaited, so old processes that never stopped running can keep a lease for about one more heartbeat. The manual excludes that case.
 
 ## Options

@@ -26,7 +26,7 @@ cluster had thus run all the traffic once before, which favors it.
 - The release's tail is mostly one held-out query, h09, whose median was 21.3 s and is now 1.35 s. The median of all queries fell by
   2.1 times, and is the better guide to the general gain. The scheduling and cache changes were not measured apart from the data path here.
 - At 200 an hour two-disk workers' CPUs are 95% busy and one-disk workers' 64%, with idle disks
-  ([bug 1282](bug-1282-cached-scans-avoid-one-disk-workers.md)).
-- The longest wait at 40 an hour is [bug 1420](bug-1420-stalled-repartition.md).
+  ([bug 1282](bugs/bug-1282-cached-scans-avoid-one-disk-workers.md)).
+- The longest wait at 40 an hour is [bug 1420](bugs/bug-1420-stalled-repartition.md).
 - `dense-40` misses its 360 s. A run on 8 cores, of 48 arrivals from queries that the changes were tuned on, had suggested 261 s.
-- No worker was degraded during the load or the 240 queries, so [bug 1140](bug-1140-healthy-workers-degraded-on-a-saturated-host.md) did not recur.
+- No worker was degraded during the load or the 240 queries, so [bug 1140](bugs/bug-1140-healthy-workers-degraded-on-a-saturated-host.md) did not recur.

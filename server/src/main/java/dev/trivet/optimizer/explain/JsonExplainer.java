@@ -12,7 +12,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The JSON format. {@code docs/planner.md} lists its keys. */
+/** The JSON format. {@code docs/internals/planner.md} lists its keys. */
 final class JsonExplainer {
   private final OptimizedPlan plan;
   private final Measurements measurements;

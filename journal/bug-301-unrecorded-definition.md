@@ -1,25 +1,0 @@
-# Bug 301: DDL was acknowledged without its record on two workers
-
-**Found by** a model-labelled review, as a lead without a script.
-
-**Symptom.** With two slow workers, a commit without loads returned although fewer than two workers could reveal a
-catalog that lost it.
-
-**Cause.** `CommitRecorder` asked three workers, and stopped waiting after 2 s.
-
-**Fix.** It then asks all workers that are up, and waits until two have answered or the rest have failed.
-
-**Cost.** If fewer than two workers respond, DDL waits until the others are declared failed. With fewer than two up it
-is still acknowledged, so that workers need not run for DDL. The leader records it when they return.
-
-**Test.** `PartialFailureTest.definitionIsRecordedOnTwoWorkersAlthoughTheFirstOnesAreSlow`. It fails without the fix.
-
-**With one worker up,** a further entry now marks in the history that the commit has a single record. A catalog that
-lacks the mark refuses reads and commits for that one worker (`CoordinatorRollbackTest.lostDefinitionIsNoticedAlthoughOnlyOneWorkerRan`).
-
-**At `statement_timeout`** the recording goes on without the statement
-(`PartialFailureTest.canceledWaitDoesNotEndTheRecordingOfADefinition`).
-
-**What remained.** If no worker recorded the DDL, or the only one was down at the restart, a rollback of two coordinators'
-disks lost it unnoticed. This entry claimed that only refusing DDL without two workers could avoid that. It overlooked the
-third coordinator: see [the third witness](third-witness.md).
