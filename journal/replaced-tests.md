@@ -76,3 +76,11 @@ A number marks an expected failure of that bug. Names are shortened.
 | f074bedd | `showsQueryAsLost…` | `showsOutcomeAsUnknown…` | As strict |
 
 "Not fixed" applies to nine methods. Each replacement has the same input, and asserts the former symptom exactly, as a documented limit.
+
+## A kill that raced its query
+
+`QueryRecoveryTest.survivorsKeepTheirHashTables` failed once in CI with no resumed range. It killed a worker at the 36th range
+report, and relied on throttled links to hold the last range back. The data path now sends so few bytes that the links' burst covers
+them: in 20 runs the query took 80 to 700 ms, and resumed from 25, 50 or 75% of its buckets. So it could also end before the kill.
+Now `DiskFault.STALLED_READS` holds the last range's scan until three ranges are committed and the worker is dead. The test
+requires 70 to 80% where it required more than 0, and its other assertions are the same.

@@ -12,6 +12,7 @@ import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.io.Futures;
+import dev.trivet.io.disk.DiskFault;
 import dev.trivet.io.network.Link;
 import dev.trivet.io.network.NetworkFault;
 import dev.trivet.node.NodeConfig.Throttles;
@@ -31,9 +32,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -116,7 +119,7 @@ class QueryRecoveryTest extends ClusterFixture {
   }
 
   /**
-   * All probe rows are in the last range, which the links hold back until the others are committed.
+   * All probe rows are in the last range, which the disks hold back until the others are committed.
    * They then meet the survivors' old tables, and new ones for the lost task's buckets. The two
    * keys change at different rates in the two inputs, which would give them different codes.
    */
@@ -411,28 +414,59 @@ class QueryRecoveryTest extends ClusterFixture {
   /** Creates a table whose rows are all in the last bucket, and returns a query that probes it. */
   private String createWideTable(SqlClient client) throws SQLException {
     setLinksThrottled(false);
+    client.execute("SET trivet.buffer_cache = off");
     client.execute(
         "CREATE TABLE wide AS SELECT %d AS id, i / 4 AS fact_id, (i / 4 * 7 + i %% 2) %% 5000 AS a_id, md5(i::TEXT) AS code FROM generate_series(1, 200000) i"
             .formatted(findKeyOfLastBucket()));
     return "SELECT g.a_id % 9, count(*), max(f.code || g.a_id) FROM wide f JOIN facts g ON g.id = f.fact_id AND g.a_id = f.a_id GROUP BY 1 ORDER BY 1";
   }
 
+  /**
+   * The builds come from the buffer cache, so only the scan of the last range meets the stalled
+   * disks. The query cannot end before the kill, and the kill follows the other ranges' commits.
+   */
   private List<String> runWithKillInLastRange(SqlClient client, String sql) throws SQLException {
     client.execute(
-        "SET trivet.forced_optimizations = checkpoints; SET trivet.disabled_optimizations = 'replication, replanning'");
-    setLinksThrottled(true);
-    AtomicInteger reportCount = new AtomicInteger();
-    injectBefore(
-        "coordinator-0",
-        ReportRange.class,
-        _ -> reportCount.incrementAndGet() == 3 * cluster.getWorkerIds().size(),
-        () -> {
-          inject(Fault.KILL);
-          setLinksThrottled(false);
-        });
-    List<String> rows = client.selectRows(sql);
-    assertThat(CheckpointRecoveryTest.getLastRun(cluster).ranges().resumedFraction()).isPositive();
+        """
+        SET trivet.buffer_cache = on; SELECT sum(id), sum(a_id) FROM facts;
+        SET trivet.forced_optimizations = checkpoints;
+        SET trivet.disabled_optimizations = 'replication, replanning'
+        """);
+    Map<Long, List<Thread>> reportThreads = new ConcurrentHashMap<>();
+    cluster
+        .getNode("coordinator-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof ReportRange report) {
+                reportThreads
+                    .computeIfAbsent(report.rangeId(), _ -> new CopyOnWriteArrayList<>())
+                    .add(Thread.currentThread());
+              }
+            });
+    setWorkerDiskFaults(DiskFault.STALLED_READS);
+    CompletableFuture<List<String>> result = Futures.supplyAsync(() -> client.selectRows(sql));
+    InProcessCluster.waitUntil(
+        "the coordinator has handled all reports of three ranges",
+        () -> reportThreads.values().stream().filter(this::hasEndedForEachWorker).count() == 3);
+    inject(Fault.KILL);
+    setWorkerDiskFaults(DiskFault.NONE);
+    List<String> rows = result.join();
+    assertThat(CheckpointRecoveryTest.getLastRun(cluster).ranges().resumedFraction())
+        .isBetween(0.7, 0.8);
     return rows;
+  }
+
+  private boolean hasEndedForEachWorker(List<Thread> threads) {
+    return threads.size() == cluster.getWorkerIds().size()
+        && threads.stream().noneMatch(Thread::isAlive);
+  }
+
+  private void setWorkerDiskFaults(DiskFault fault) {
+    cluster.getWorkerIds().stream()
+        .filter(cluster::isRunning)
+        .flatMap(id -> cluster.getNode(id).getDisks().stream())
+        .forEach(disk -> disk.setFault(fault));
   }
 
   private static int findKeyOfLastBucket() {

@@ -5,6 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.TokenBucket;
 import dev.trivet.io.Usage;
 import java.io.File;
@@ -17,7 +18,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -27,9 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -46,7 +43,6 @@ import org.slf4j.LoggerFactory;
 public final class Disk {
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
   private static final int SYNC_THREAD_COUNT = 2;
-  private static final Duration STALL_POLL_INTERVAL = Duration.ofMillis(10);
   private static final String NO_SPACE_MESSAGE = "No space left on device";
 
   /** Freeing the blocks of a larger file would stall a virtual thread's carrier. */
@@ -66,16 +62,15 @@ public final class Disk {
   private final DiskThrottle throttle;
   private final DiskMeter meter = new DiskMeter(DiskMeter::readFetchedBytes);
   private final DiskQueue queue;
-  private final ExecutorService syncExecutor = createExecutor("disk-sync", SYNC_THREAD_COUNT);
-  private final ExecutorService deletionExecutor = createExecutor("disk-delete", 1);
+  private final ExecutorService syncExecutor =
+      PlatformThreads.createExecutor("disk-sync", SYNC_THREAD_COUNT);
+  private final ExecutorService deletionExecutor = PlatformThreads.createExecutor("disk-delete", 1);
   private final UnsyncedWrites unsyncedWrites = new UnsyncedWrites();
   private final Set<RunningOperation> runningOperations = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastOperationId = new AtomicLong();
   private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
+  private final InjectedFaults faults = new InjectedFaults();
   private volatile Runnable rootCheck = () -> {};
-  private volatile DiskFault fault = DiskFault.NONE;
-  private volatile long maxFreeBytes = Long.MAX_VALUE;
-  private volatile long capacityBytes = Long.MAX_VALUE;
   private volatile LongConsumer spaceGuard = _ -> {};
 
   /** Opens or creates an unthrottled disk. */
@@ -89,7 +84,7 @@ public final class Disk {
     this.clock = clock;
     throttle = new DiskThrottle(seekBytes, clock.getNanoTime());
     throttle.setRate(bytesPerSecond);
-    queue = new DiskQueue(clock, throttle, meter, createExecutor("disk-io", 1));
+    queue = new DiskQueue(clock, throttle, meter, PlatformThreads.createExecutor("disk-io", 1));
     runOperation("create", "", () -> Files.createDirectories(this.root));
     // This also hides the files that libraries create, and those of earlier releases.
     runOperation(
@@ -164,13 +159,13 @@ public final class Disk {
 
   /** Returns the space that new files can use, or 0 if the disk cannot tell. */
   public long getFreeBytes() {
-    long limitBytes = Math.min(maxFreeBytes, getRemainingCapacity());
+    long limitBytes = Math.min(faults.maxFreeBytes, getRemainingCapacity());
     return Math.min(limitBytes, trackOperation(0, root.toFile()::getUsableSpace));
   }
 
   /** Injects a small device: a write that takes the files' total beyond this fails. */
   public void setCapacityBytes(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    faults.capacityBytes = capacityBytes;
   }
 
   /** Sets a call that may delay each append in a subdirectory, and gets its byte count. */
@@ -180,7 +175,7 @@ public final class Disk {
 
   /** Injects a shortage of space: limits the result of {@link #getFreeBytes}, but not writes. */
   public void setMaxFreeBytes(long maxFreeBytes) {
-    this.maxFreeBytes = maxFreeBytes;
+    faults.maxFreeBytes = maxFreeBytes;
   }
 
   public long getFileSize(String name) {
@@ -340,7 +335,7 @@ public final class Disk {
 
   /** Replaces the injected fault. */
   public void setFault(DiskFault newFault) {
-    fault = newFault;
+    faults.setFault(newFault);
   }
 
   /** Throws the injected fault, if any, for a writer of {@code name} that bypasses this class. */
@@ -352,7 +347,7 @@ public final class Disk {
 
   /** Simulates a power failure: this object fails, and whatever was not synced is lost. */
   public void cutPower() {
-    fault = DiskFault.FAILED;
+    setFault(DiskFault.FAILED);
     try {
       unsyncedWrites.discard();
     } catch (IOException e) {
@@ -362,6 +357,10 @@ public final class Disk {
 
   DiskQueue getQueue() {
     return queue;
+  }
+
+  void submitRead(DiskRequest request) {
+    faults.runAfterReadStall(() -> queue.submit(request));
   }
 
   UnsyncedWrites getUnsyncedWrites() {
@@ -379,13 +378,11 @@ public final class Disk {
   }
 
   private long getRemainingCapacity() {
-    return capacityBytes == Long.MAX_VALUE
-        ? Long.MAX_VALUE
-        : Math.max(0, capacityBytes - listFileSizes().sum());
+    return faults.getRemainingCapacity(() -> listFileSizes().sum());
   }
 
   private void checkSpace(String name) {
-    if (fault == DiskFault.FULL) {
+    if (faults.isFull()) {
       throw createInjectedSpaceError(name);
     }
   }
@@ -407,13 +404,12 @@ public final class Disk {
   }
 
   <T> T runOperation(String verb, String name, FileOperation<T> operation) {
-
     try {
-      checkDevice();
+      faults.checkDevice();
       T result = trackOperation(0, operation);
       // An operation that overlaps a power failure must not report success.
       try {
-        checkDevice();
+        faults.checkDevice();
       } catch (IOException e) {
         if (result instanceof DiskFile file) {
           file.close();
@@ -478,20 +474,7 @@ public final class Disk {
   }
 
   private void awaitEndOfStall() {
-    trackOperation(
-        0,
-        () -> {
-          while (fault == DiskFault.STALLED) {
-            clock.sleep(STALL_POLL_INTERVAL);
-          }
-          return fault;
-        });
-  }
-
-  private void checkDevice() throws IOException {
-    if (fault == DiskFault.FAILED) {
-      throw new IOException("Input/output error (injected)");
-    }
+    trackOperation(0, () -> faults.awaitEndOfSyncStall(clock));
   }
 
   /** A canceled query deletes its files on an interrupted thread. */
@@ -505,19 +488,5 @@ public final class Disk {
 
   private static String getParentName(String name) {
     return Objects.toString(Path.of(name).getParent(), "");
-  }
-
-  /** Returns an executor of platform threads that end when they are idle. */
-  public static ExecutorService createExecutor(String threadName, int threadCount) {
-    ThreadPoolExecutor executor =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            5,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(threadName).daemon().factory());
-    executor.allowCoreThreadTimeOut(true);
-    return executor;
   }
 }

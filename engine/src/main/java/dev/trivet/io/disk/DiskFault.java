@@ -8,5 +8,7 @@ public enum DiskFault {
   /** Every operation fails with IO_ERROR. */
   FAILED,
   /** Every sync blocks until this fault ends, as on a saturated device. */
-  STALLED
+  STALLED,
+  /** No new read starts until this fault ends. */
+  STALLED_READS
 }

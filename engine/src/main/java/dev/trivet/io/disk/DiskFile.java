@@ -149,7 +149,7 @@ public final class DiskFile implements AutoCloseable {
         appends.whenComplete(
             (_, error) -> {
               Futures.failIfPresent(request.completion, hasAsyncAppends ? error : null);
-              disk.getQueue().submit(request);
+              disk.submitRead(request);
             });
     return request.completion;
   }

@@ -5,8 +5,8 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.Sizing;
-import dev.trivet.io.disk.Disk;
 import dev.trivet.io.external.ObjectStore;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.backup.BackupMessages.CopyCounts;
@@ -55,7 +55,7 @@ public final class BackupService {
     this.replicas = replicas;
     this.writeMemory = writeMemory;
     this.sizing = sizing;
-    executor = Disk.createExecutor("backup", TRANSFERS_PER_LANE * sizing.laneCount());
+    executor = PlatformThreads.createExecutor("backup", TRANSFERS_PER_LANE * sizing.laneCount());
   }
 
   public CopyCounts writeSections(WriteSections request) {
