@@ -207,3 +207,10 @@ to have files of another catalog; the cause is unknown. The script of bug 6 fail
 
 A second one compared about 18,000 answers with PostgreSQL's and DuckDB's, on workers of 48 MB and of 6 GB. The only wrong answer was
 bug 1100, a `regclass` literal in a view. A statement with six nested failing keys took 20 s to raise its error.
+
+## After the result cache, materialized views, undo and backup
+
+A tester (a model) who wrote none of them recorded 47,140 statements under 41 faults, up to f4262223, with no lost row, wrong answer or hang.
+Once, with the leader partitioned, all coordinators stalled for 10 s; the cause is unknown. The record covers neither `MERGE`, S3, the expiry
+of retained rows, full disks, power loss, racks, slow workers nor spills. A second tester compared about 14,600 answers with the cache on and
+off, and found bugs 1380 and 1381.
