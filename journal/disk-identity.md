@@ -5,7 +5,7 @@ the parts of retained files and from mount points that each coordinator recorded
 running coordinators, an unmount under a running worker, a bind mount (750), and a `cluster up` that failed after 300 s (751).
 
 **Design.** Each data directory has an id, and the catalog records it with the identity of the file system before any table
-data goes there. `DirectoryState.chooseId` has all cases. A data file counts only if its disks are still on their file systems
+data goes there. `DirectoryState.chooseId` has all cases, and `FirstIdCheck` guards a directory's first id. A data file counts only if its disks are still on their file systems
 after the sync. That costs one `stat` for each component of a directory's path, for each file and each heartbeat interval.
 
 | Question | Options | Choice |
@@ -32,7 +32,7 @@ a running node, also on one file system and on coordinators.
 | Case | Why |
 |---|---|
 | A worker that is no member first starts before its disk is mounted | Nothing has seen the disk, so the state equals that of a worker that is meant to use the parent file system. Requiring `format` would break every released installation procedure, and `format` can precede the mount too. |
-| The first start after an upgrade lacks a disk, an earlier release has also started below that mount point, and either left the [newest partial file](bugs/bug-1410-upgrade-accepts-a-mount-point-with-old-parts.md) there or the worker lacks no section | The directory equals that of a healthy worker, which must upgrade without `format`. The file `worker-mounts` of 4b242d6e could decide some of these cases; reading it would keep the mount table for one start. |
+| The first start after an upgrade lacks a disk, an earlier release has also started below that mount point, the worker [lacks no section](bugs/bug-1410-upgrade-accepts-a-mount-point-with-old-parts.md), and no running coordinator has a mount record of 4b242d6e for it | The disk has no section that the catalog needs, and no node remembers it. Every file equals that of a healthy worker on the parent file system, which must upgrade without `format`. 4b242d6e accepted the directory too. |
 
 The worker refuses a disk with data that is mounted later, and names both file systems; an empty one catches up from the
 replicas. The hidden files are intact, and `trivet format --keep-data` makes them usable after an unmount.
@@ -55,5 +55,5 @@ upgrade from 7026cb3 with a dead worker needs that command on the workers that s
 If the other holder runs but has lost the section, was retired, or does not exist (one worker), no checksum is left. The
 catalog's buckets, row counts, sizes and ranges then decide, without the sketches.
 
-**Tests.** `DirectoryStateTest`, `AbsentDiskTest`, `LateMountTest`, `FormatCommandTest`, `LegacyDirectoryTest`,
+**Tests.** `DirectoryStateTest`, `AbsentDiskTest`, `LateMountTest`, `UpgradeMountTest`, `FormatCommandTest`, `LegacyDirectoryTest`,
 `LegacyLoadComparisonTest` and `StoredClusterTest`.

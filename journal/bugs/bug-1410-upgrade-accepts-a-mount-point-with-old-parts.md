@@ -2,17 +2,32 @@
 
 **Found by** the model-labelled [review of replaced tests](../replaced-tests.md). No release has the bug.
 
-**Symptom.** A disk is absent at the first start after an upgrade, and an earlier absence has left a data file below its mount
+**Symptom.** A disk is absent at the first start after an upgrade, and an earlier release has started below its mount
 point. The worker writes new loads there, and the mount then hides them. If both holders do that, acknowledged rows are hidden.
 
-**Cause.** Without a record, `DirectoryState.chooseId` accepts every directory that has data files. 4b242d6e inferred the absence
-from the missing parts of striped files. [Disk identity](../disk-identity.md) lists the case as one without evidence, but on a worker
-with several disks those missing parts are evidence.
+**Cause.** A directory without an id or a record was accepted on three grounds that prove nothing.
 
-**Fix.** Data files count for a directory without an id only if it has a part of the newest partial file. Otherwise it is treated like an empty one
-of an earlier release: it is used only once the worker lacks no section. Short files are partial too, so that condition is what lets a healthy worker upgrade.
+| Ground | Counterexample |
+|---|---|
+| It has data files, or (the first fix) a part of the newest partial file | The remnant is that file. |
+| The worker lacks no section now | It lacked some at its start, and repair or substitutes have removed the difference. |
+| The worker lacks no section at its start | 4b242d6e avoided the mount point by its records, and repaired the sections on the other disks. |
 
-**Limit.** The evidence ends when repair has restored every section, as it did in 4b242d6e. A remnant that is newer than every other partial file is still accepted,
-even if its load is gone; 4b242d6e considered only retained files. So the upgrade steps still ask for all disks to be mounted.
+**No rule can choose among the directories.** Let directory A have only part 0 of file X, and B only part 1 of file Y. Either A is
+the disk, and Y remains from a repair below B's mount point, or the reverse. The repair's file is the newer one if the original survived the
+remount, and the older one if it was copied again. So neither age nor the set of retained files, which 4b242d6e used, decides.
 
-**Test.** `LateMountTest.loadAfterAnUpgradeAvoidsMountPointsWithThePartsOfAnEarlierAbsence`, which fails without the fix.
+**Fix.** `FirstIdCheck` gives a first id only if the worker has every section that the catalog assigns to it, and the mount records of 4b242d6e do not
+object. Otherwise it refuses all directories without an id. The catalog assigns a section only to a worker that has stored it, so a
+healthy worker passes, also after it has missed loads. A refused directory stores the missing sections. It is accepted later only if they
+reappear while no directory of the worker has an id, because then only a mount can have supplied them.
+
+**Compared with 4b242d6e.** Its mount records still apply, from every coordinator that answers. Its inference from retained files excluded a directory
+only until the leader released them, which it did once the worker lacked no section.
+
+**Cost.** A worker that lacks a section at the upgrade serves nothing until the mount or `trivet format --keep-data`; before, it used
+its other disks. `LegacyDirectoryTest.equalLoadsBesideAnUnexplainedOneKeepTheirFiles` has such a worker, and now declares its directory.
+
+**Limit.** One case has [no evidence](../disk-identity.md#where-no-evidence-exists).
+
+**Test.** `UpgradeMountTest`. Its cases for the three grounds failed before the fix.

@@ -50,10 +50,9 @@ record DirectoryState(
     }
   }
 
-  /** Returns the state of an earlier release's directory whose data files may be remnants. */
-  DirectoryState ignoreDataFiles() {
-    return new DirectoryState(
-        observed, outerFileSystemIds, /* hasDataFiles= */ false, /* isFromEarlierRelease= */ true);
+  boolean isBelowMountPoint(String mountPoint) {
+    return Stream.concat(Stream.of(observed.fileSystemId()), outerFileSystemIds.stream())
+        .anyMatch(fileSystemId -> FileSystemId.hasMountPoint(fileSystemId, mountPoint));
   }
 
   boolean hasDataFilesWithoutId() {
@@ -68,7 +67,17 @@ record DirectoryState(
     return !hasId() && !hasDataFiles && !isFromEarlierRelease;
   }
 
-  /** Returns the id with which the directory is accepted, or nothing if it is refused. */
+  /** Returns whether the directory is an earlier release's or a new worker's, and has no id yet. */
+  boolean needsFirstId(KnownDisks known) {
+    return !hasId()
+        && known.findRecord(observed.directory()).isEmpty()
+        && (!isEmpty() || known.isNewWorker());
+  }
+
+  /**
+   * Returns the id with which the directory is accepted, or nothing if it is refused. A first id
+   * also requires a {@link FirstIdCheck}.
+   */
   OptionalLong chooseId(KnownDisks known) {
     long diskId = observed.diskId();
     long generation = DiskIdFile.getGeneration(diskId);
@@ -94,9 +103,6 @@ record DirectoryState(
     if (hasId()) {
       return OptionalLong.of(diskId);
     }
-    boolean isUpgrade = hasDataFiles || (isFromEarlierRelease && known.hasAllSections());
-    return isUpgrade || known.isNewWorker()
-        ? OptionalLong.of(DiskIdFile.createId(0))
-        : OptionalLong.empty();
+    return needsFirstId(known) ? OptionalLong.of(DiskIdFile.createId(0)) : OptionalLong.empty();
   }
 }

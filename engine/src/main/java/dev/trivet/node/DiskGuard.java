@@ -11,13 +11,9 @@ import dev.trivet.node.DiskMessages.GetKnownDisks;
 import dev.trivet.node.DiskMessages.KnownDisks;
 import dev.trivet.node.DiskMessages.PutDiskRecords;
 import dev.trivet.storage.file.DiskCheck;
-import dev.trivet.storage.file.FileRecovery;
-import dev.trivet.storage.table.StorageMessages.ListInventory;
-import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -181,8 +177,9 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
       node.getRestartRequest().complete(null);
       return;
     }
-    ignorePossibleRemnants(states);
-    CatalogReply reply = fetchKnownDisks(states.values());
+    CatalogReply reply = fetchKnownDisks(/* includesSections= */ false);
+    checkFirstIds(states, reply.known, next.refusals);
+    states.keySet().removeIf(disk -> next.refusals.containsKey(disk.getRoot()));
     states.forEach((disk, state) -> addVerdict(disk, state, reply.known, next));
     List<DiskRecord> records = listRecords(next, reply.known);
     if (reply.known.isInitialized() && !records.equals(reply.known.records())) {
@@ -201,14 +198,28 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     }
   }
 
-  /** An earlier release can have left data files below the mount point of an absent disk. */
-  private void ignorePossibleRemnants(Map<Disk, DirectoryState> states) {
-    if (states.values().stream().anyMatch(DirectoryState::hasDataFilesWithoutId)) {
-      for (Disk disk : new FileRecovery(List.copyOf(states.keySet())).findPossiblyAbsentDisks()) {
-        states.computeIfPresent(
-            disk, (_, state) -> state.hasDataFilesWithoutId() ? state.ignoreDataFiles() : state);
-      }
+  /** Adds the directories that fail a {@link FirstIdCheck} to {@code refusals}. */
+  private void checkFirstIds(
+      Map<Disk, DirectoryState> states, KnownDisks known, Map<Path, String> refusals) {
+    if (states.values().stream().noneMatch(state -> state.needsFirstId(known))) {
+      return;
     }
+    FirstIdCheck check =
+        new FirstIdCheck(
+            node, () -> fetchKnownDisks(/* includesSections= */ true).known.assignedSections());
+    boolean hasWritableDisk =
+        !known.records().isEmpty() || states.values().stream().anyMatch(DirectoryState::hasId);
+    String remedy =
+        ". Mount all of the worker's disks, or declare the directory with \"trivet format --keep-data\"";
+    states.forEach(
+        (disk, state) -> {
+          if (state.needsFirstId(known)) {
+            check
+                .findRefusal(disk, state, hasWritableDisk)
+                .map(cause -> formatRefusal(disk, "it has no disk id, and " + cause + remedy))
+                .ifPresent(refusal -> refusals.put(disk.getRoot(), refusal));
+          }
+        });
   }
 
   /** {@code state} is null if the disk is unreadable, as when it names an unknown cluster. */
@@ -232,14 +243,11 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   }
 
   /** Asks all coordinators and returns the first reply, so that a frozen one causes no delay. */
-  private CatalogReply fetchKnownDisks(Collection<DirectoryState> states) {
-    List<LoadInventory> loads =
-        states.stream().anyMatch(state -> state.isFromEarlierRelease() && !state.hasDataFiles())
-            ? Futures.await(transport.call(transport.getNodeId(), new ListInventory())).loads()
-            : null;
+  private CatalogReply fetchKnownDisks(boolean includesSections) {
     Map<String, CompletableFuture<KnownDisks>> calls =
         transport.callAll(
-            node.getConfig().getCoordinatorIds(), new GetKnownDisks(transport.getNodeId(), loads));
+            node.getConfig().getCoordinatorIds(),
+            new GetKnownDisks(transport.getNodeId(), includesSections));
     CompletableFuture<CatalogReply> firstReply = new CompletableFuture<>();
     List<CompletableFuture<?>> replies = new ArrayList<>();
     calls.forEach(
@@ -264,7 +272,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
           known
               .findRecord(observed.directory())
               .map(recorded -> "its disk is recorded on " + recorded.fileSystemId())
-              .orElse("it may lack data files and has no recorded disk");
+              .orElse("it is empty and has no recorded disk");
       next.refusals.put(
           disk.getRoot(),
           formatRefusal(

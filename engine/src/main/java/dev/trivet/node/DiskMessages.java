@@ -2,22 +2,18 @@ package dev.trivet.node;
 
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
-import dev.trivet.storage.table.StorageMessages.LoadInventory;
+import dev.trivet.storage.table.BucketSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** The messages of a worker's {@link DiskGuard}. */
 public final class DiskMessages {
   private DiskMessages() {}
 
-  /**
-   * Asks a coordinator what the current catalog has about a worker's disks.
-   *
-   * @param loads the worker's inventory, or null if it does not need {@code hasAllSections}
-   */
+  /** Asks a coordinator what the current catalog has about a worker's disks. */
   @MessageId("disk.get_known_disks")
-  public record GetKnownDisks(String nodeId, @Nullable List<LoadInventory> loads)
+  public record GetKnownDisks(String nodeId, boolean includesSections)
       implements Request<KnownDisks> {}
 
   /**
@@ -25,17 +21,24 @@ public final class DiskMessages {
    *
    * @param isInitialized whether the catalog has a placement, and so accepts {@link PutDiskRecords}
    * @param isNewWorker whether the worker is no member and holds no replica
-   * @param hasAllSections whether its inventory has every section that the catalog assigns to it
+   * @param assignedSections by load id, the buckets that it must have; empty unless requested
    */
   public record KnownDisks(
       List<DiskRecord> records,
       boolean isInitialized,
       boolean isNewWorker,
-      boolean hasAllSections) {
+      Map<Long, BucketSet> assignedSections) {
     Optional<DiskRecord> findRecord(String directory) {
       return records.stream().filter(record -> record.directory().equals(directory)).findAny();
     }
   }
+
+  /** Asks a coordinator for the mount points that it recorded under release 4b242d6e. */
+  @MessageId("disk.get_legacy_mounts")
+  public record GetLegacyMounts(String nodeId) implements Request<LegacyMounts> {}
+
+  /** By the real path of a data directory, the mount points at or above it, outermost first. */
+  public record LegacyMounts(Map<String, List<String>> mountsByDirectory) {}
 
   /** Has a coordinator commit {@code records} in place of those of worker {@code nodeId}. */
   @MessageId("disk.put_disk_records")

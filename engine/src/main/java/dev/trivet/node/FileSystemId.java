@@ -35,6 +35,10 @@ public final class FileSystemId {
     }
   }
 
+  static boolean hasMountPoint(String fileSystemId, String mountPoint) {
+    return fileSystemId.startsWith(mountPoint + " (inode ");
+  }
+
   private static Path findMountPoint(Path directory) throws IOException {
     Path path = directory;
     while (path.getParent() != null && !Files.exists(path)) {

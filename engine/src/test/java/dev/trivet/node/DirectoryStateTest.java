@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.node.DiskMessages.KnownDisks;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,24 +32,19 @@ class DirectoryStateTest {
             describeChoice(
                 new DirectoryState(
                     new DiskRecord(directory, diskId, fileSystemId), Set.of(), false, false),
-                new KnownDisks(List.of(RECORDED), true, false, true)))
+                new KnownDisks(List.of(RECORDED), true, false, Map.of())))
         .isEqualTo(expected);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "true, true, false, false, generation 0",
-    "false, true, false, true, generation 0",
-    "false, false, true, false, generation 0",
-    "false, true, false, false, refused",
-    "false, false, false, true, refused"
+    "true, true, false, generation 0",
+    "false, true, false, generation 0",
+    "false, false, true, generation 0",
+    "false, false, false, refused"
   })
   void acceptsOnlyUpgradesAndNewWorkersWithoutAnIdOrARecord(
-      boolean hasDataFiles,
-      boolean isFromEarlierRelease,
-      boolean isNewWorker,
-      boolean hasAllSections,
-      String expected) {
+      boolean hasDataFiles, boolean isFromEarlierRelease, boolean isNewWorker, String expected) {
     assertThat(
             describeChoice(
                 new DirectoryState(
@@ -56,7 +52,7 @@ class DirectoryStateTest {
                     Set.of(),
                     hasDataFiles,
                     isFromEarlierRelease),
-                new KnownDisks(List.of(), true, isNewWorker, hasAllSections)))
+                new KnownDisks(List.of(), true, isNewWorker, Map.of())))
         .isEqualTo(expected);
   }
 
@@ -68,7 +64,7 @@ class DirectoryStateTest {
             describeChoice(
                 new DirectoryState(
                     new DiskRecord("/data", 0, "other"), Set.of("disk"), hasDataFiles, false),
-                new KnownDisks(List.of(RECORDED), true, false, false)))
+                new KnownDisks(List.of(RECORDED), true, false, Map.of())))
         .isEqualTo(expected);
   }
 

@@ -86,7 +86,7 @@ public final class Coordinator implements AutoCloseable {
     catalog.setLeaseChecks(lease::createSnapshotCheck);
     node.addService(new LeaderIsolationMonitor(node, catalog, membership));
     node.addService(new LeaderLinkMonitor(node, catalog, membership));
-    DiskRecordService.registerHandlers(transport, catalog);
+    DiskRecordService.registerHandlers(transport, node.getDisks().getFirst(), catalog);
     node.addService(new LegacyDirectoryVerifier(node, catalog, membership));
     FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);
     transactions = new Transactions(catalog, membership, diagnoser, node);

@@ -2,7 +2,6 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.catalog.Change;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +45,7 @@ class LateMountTest extends MountFixture {
   @Test
   void loadAvoidsMountPointsWithThePartsOfAnEarlierAbsence() throws Exception {
     loadAndUnmountDisks(2, 2);
-    String partName = writeOldParts();
+    String partName = writeRemnants(1);
     assertThat(loadWithoutDisks()).allMatch(partName::equals);
   }
 
@@ -54,27 +53,8 @@ class LateMountTest extends MountFixture {
   void loadAfterAnUpgradeAvoidsMountPointsWithThePartsOfAnEarlierAbsence() throws Exception {
     loadAndUnmountDisks(2, 2);
     deleteDiskRecords();
-    String partName = writeOldParts();
+    String partName = writeRemnants(1);
     assertThat(loadWithoutDisks()).allMatch(partName::equals);
-  }
-
-  /** Writes a part of the first load below each mount point, and returns its file name. */
-  private String writeOldParts() throws IOException {
-    long loadId =
-        cluster
-            .getCoordinator(COORDINATOR)
-            .getCatalog()
-            .getLocalState()
-            .getLiveLoads()
-            .keySet()
-            .iterator()
-            .next();
-    String partName = loadId + "-1-1of2.data";
-    for (Path mountPoint : listMountPoints()) {
-      Path loadsDirectory = Files.createDirectories(mountPoint.resolve("loads"));
-      Files.write(loadsDirectory.resolve(partName), new byte[1000]);
-    }
-    return partName;
   }
 
   private void loadAndUnmountDisks(Integer... diskCounts) throws IOException, SQLException {
@@ -82,15 +62,6 @@ class LateMountTest extends MountFixture {
     insertRows();
     stopWorkers();
     mountFileSystems(PARENT);
-  }
-
-  /** The catalog of an earlier release has none. */
-  private void deleteDiskRecords() {
-    cluster
-        .getCoordinator(COORDINATOR)
-        .getCatalog()
-        .commitChanges(
-            WORKER_IDS.stream().map(id -> new Change.RecordDisks(id, List.of())).toList());
   }
 
   /** Returns the data files that mounting the disks would hide. */

@@ -50,6 +50,8 @@ class LegacyDirectoryTest extends LoadFixture {
     copyDirectory(STORED_CLUSTER, directory);
     Path lastFile = findLastLoadFile();
     Files.move(lastFile, lastFile.resolveSibling("573-1-0of1.data"));
+    // The worker lacks the sections of load 574, as it would with an absent disk.
+    DiskFormatter.formatDirectory(lastFile.getParent().getParent());
     List<Path> files = listFiles(WORKER, DATA_FILES);
 
     startClusterAndWaitForRewrite();

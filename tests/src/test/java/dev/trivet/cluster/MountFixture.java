@@ -1,5 +1,6 @@
 package dev.trivet.cluster;
 
+import dev.trivet.catalog.Change;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
@@ -54,6 +55,10 @@ abstract class MountFixture extends LoadFixture {
 
   void stopWorkers() {
     WORKER_IDS.forEach(cluster::killNode);
+    waitUntilWorkersAreDown();
+  }
+
+  void waitUntilWorkersAreDown() {
     InProcessCluster.waitUntil(
         "both workers are down",
         () -> WORKER_IDS.stream().noneMatch(getMembership().getAdmittedIds()::contains));
@@ -66,6 +71,34 @@ abstract class MountFixture extends LoadFixture {
           workerId + " is up or has no usable disk",
           () -> getMembership().isUp(workerId) || !getDiskStatus(workerId).hasUsableDisk());
     }
+  }
+
+  /** Writes a part of the first load below each mount point, and returns its file name. */
+  String writeRemnants(long fileId) throws IOException {
+    long loadId =
+        cluster
+            .getCoordinator(COORDINATOR)
+            .getCatalog()
+            .getLocalState()
+            .getLiveLoads()
+            .keySet()
+            .iterator()
+            .next();
+    String partName = loadId + "-" + fileId + "-1of2.data";
+    for (Path mountPoint : listMountPoints()) {
+      Path loadsDirectory = Files.createDirectories(mountPoint.resolve("loads"));
+      Files.write(loadsDirectory.resolve(partName), new byte[1000]);
+    }
+    return partName;
+  }
+
+  /** The catalog of an earlier release has none. */
+  void deleteDiskRecords() {
+    cluster
+        .getCoordinator(COORDINATOR)
+        .getCatalog()
+        .commitChanges(
+            WORKER_IDS.stream().map(id -> new Change.RecordDisks(id, List.of())).toList());
   }
 
   Membership getMembership() {

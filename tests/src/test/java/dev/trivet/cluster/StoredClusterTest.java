@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.columnar.encoding.ByteInput;
+import dev.trivet.io.Futures;
+import dev.trivet.io.network.Transport;
+import dev.trivet.node.DiskMessages.GetLegacyMounts;
+import dev.trivet.node.DiskMessages.LegacyMounts;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -100,6 +104,16 @@ class StoredClusterTest extends ClusterFixture {
         assertThat(queryRows(connection, totals)).containsExactly("99|5000|7");
       }
     }
+  }
+
+  @Test
+  void opensWithItsRecordedMountPoints() throws IOException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-5"), directory);
+    startCluster(OPTIONS);
+    Transport transport = cluster.getNode("worker-0").getTransport();
+    LegacyMounts mounts =
+        Futures.await(transport.call("coordinator-0", new GetLegacyMounts("worker-0")));
+    assertThat(mounts.mountsByDirectory().values()).hasSize(2).allMatch(list -> list.contains("/"));
   }
 
   @Test

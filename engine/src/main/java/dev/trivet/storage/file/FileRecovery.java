@@ -52,17 +52,6 @@ public final class FileRecovery {
     return files.values();
   }
 
-  /** Returns the disks without a part of the newest file that is short or has lost a part. */
-  public List<Disk> findPossiblyAbsentDisks() {
-    List<StripedFile> partialFiles =
-        findFiles().stream().filter(file -> file.parts().size() < file.partCount()).toList();
-    return partialFiles.isEmpty()
-        ? List.of()
-        : disks.stream()
-            .filter(disk -> !partialFiles.getLast().parts().containsValue(disk))
-            .toList();
-  }
-
   /** Returns the sections of {@code file} that can be read now. */
   SectionDirectory.Contents readContents(StripedFile file, IoAccount account) {
     try {
