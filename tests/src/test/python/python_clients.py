@@ -4,6 +4,7 @@ import datetime
 import decimal
 import os
 import unittest
+import uuid
 
 import pandas
 import psycopg
@@ -21,6 +22,8 @@ VALUES = (
     datetime.datetime(2024, 2, 29, 1, 2, 3, 4),
     datetime.datetime(2024, 2, 29, tzinfo=datetime.timezone.utc),
     datetime.timedelta(days=3, seconds=4),
+    datetime.time(23, 59, 58, 7),
+    uuid.UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"),
 )
 
 
@@ -38,6 +41,9 @@ class PsycopgTest(unittest.TestCase):
                 self.assertEqual(self.select_rows(sql, VALUES, binary=binary), [VALUES])
             sql = "SELECT 2 = ANY(" + placeholder + ")"
             self.assertEqual(self.select_rows(sql, [[1, 2]]), [(True,)])
+            for value in VALUES[-2:]:
+                sql = f"SELECT {placeholder} = ANY({placeholder})"
+                self.assertEqual(self.select_rows(sql, [value, [value]]), [(True,)])
 
     def test_commits_and_rolls_back(self):
         self.connection.execute("CREATE TABLE psycopg_rows (id int, note text)")
@@ -65,6 +71,7 @@ class PsycopgTest(unittest.TestCase):
 
     def test_copies_binary_values_both_ways(self):
         types = "bool int4 int8 float8 text numeric date timestamp timestamptz interval".split()
+        types += ["time", "uuid"]
         columns = ", ".join(f"value_{name} {name}" for name in types)
         cursor = self.connection.execute(f"CREATE TABLE psycopg_binary ({columns})")
         with cursor.copy("COPY psycopg_binary FROM STDIN (FORMAT binary)") as copy:

@@ -12,6 +12,7 @@ import java.util.Locale;
 public record DataType(Kind kind, int precision, int scale) {
   public static final int MAX_LONG_PRECISION = 18;
   public static final int MAX_PRECISION = 38;
+  public static final int UUID_BYTES = 16;
 
   public static final DataType BOOLEAN = of(Kind.BOOLEAN);
   public static final DataType SMALLINT = of(Kind.SMALLINT);
@@ -23,9 +24,11 @@ public record DataType(Kind kind, int precision, int scale) {
   public static final DataType VARCHAR = of(Kind.VARCHAR);
   public static final DataType TEXT = of(Kind.TEXT);
   public static final DataType DATE = of(Kind.DATE);
+  public static final DataType TIME = of(Kind.TIME);
   public static final DataType TIMESTAMP = of(Kind.TIMESTAMP);
   public static final DataType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
   public static final DataType INTERVAL = of(Kind.INTERVAL);
+  public static final DataType UUID = of(Kind.UUID);
   public static final DataType UNKNOWN = of(Kind.UNKNOWN);
 
   /** The type families, each with its physical form. */
@@ -60,12 +63,16 @@ public record DataType(Kind kind, int precision, int scale) {
     TEXT,
     /** A long: days since 1970-01-01. */
     DATE,
+    /** A long: microseconds since midnight, up to and including 24:00. */
+    TIME,
     /** A long: microseconds since 1970-01-01 00:00. */
     TIMESTAMP,
     /** A long: microseconds since 1970-01-01 00:00 UTC. */
     TIMESTAMPTZ,
     /** 16 big-endian bytes: months (4), days (4), microseconds (8). */
     INTERVAL,
+    /** 16 bytes, in the order of their hexadecimal text. */
+    UUID,
     /** A quoted literal, NULL or parameter that has no type yet. UTF-8 bytes; never in a plan. */
     UNKNOWN
   }
@@ -93,7 +100,7 @@ public record DataType(Kind kind, int precision, int scale) {
   public boolean isLong() {
     return switch (kind) {
       case DECIMAL -> precision <= MAX_LONG_PRECISION;
-      case NUMERIC, CHAR, VARCHAR, TEXT, INTERVAL, UNKNOWN -> false;
+      case NUMERIC, CHAR, VARCHAR, TEXT, INTERVAL, UUID, UNKNOWN -> false;
       default -> true;
     };
   }
@@ -148,6 +155,7 @@ public record DataType(Kind kind, int precision, int scale) {
       case DOUBLE -> "double precision";
       case CHAR -> "character" + length;
       case VARCHAR -> "character varying" + length;
+      case TIME -> "time without time zone";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
       default -> kind.name().toLowerCase(Locale.ROOT);

@@ -21,8 +21,10 @@ import dev.trivet.plan.Expression.Constant;
 import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Types the operators {@code + - * / %} on exact numbers and dates, which have kernels. */
@@ -57,6 +59,14 @@ final class ArithmeticResolver {
     }
     if (name.equals("+") && isAddedToDateTime(leftType) && CommonTypes.isDateTime(rightType)) {
       return resolveAgain(name, right, left, zone);
+    }
+    if (name.equals("+")
+        && EnumSet.of(leftType.kind(), rightType.kind()).equals(Set.of(Kind.TIME, Kind.UNKNOWN))) {
+      return resolveAgain(
+          name,
+          CommonTypes.typeLiteral(left, DataType.INTERVAL, zone),
+          CommonTypes.typeLiteral(right, DataType.INTERVAL, zone),
+          zone);
     }
     if (name.equals("-") && leftType.kind() == Kind.UNKNOWN && rightType.kind() == Kind.DATE) {
       return resolveDate(name, Casts.convert(left, DATE, zone), right, zone);
@@ -110,7 +120,7 @@ final class ArithmeticResolver {
   }
 
   private static boolean isAddedToDateTime(DataType type) {
-    return type.isInteger() || type.kind() == Kind.INTERVAL || type.kind() == Kind.UNKNOWN;
+    return type.isInteger() || Set.of(Kind.TIME, Kind.INTERVAL, Kind.UNKNOWN).contains(type.kind());
   }
 
   private static Expression resolveAgain(
@@ -123,7 +133,7 @@ final class ArithmeticResolver {
     boolean isDifference = name.equals("-");
     return switch (right.type().kind()) {
       case SMALLINT, INTEGER -> new Call(name, List.of(date, right), DATE);
-      case INTERVAL -> resolveAgain(name, Casts.convert(date, TIMESTAMP, zone), right, zone);
+      case TIME, INTERVAL -> resolveAgain(name, Casts.convert(date, TIMESTAMP, zone), right, zone);
       case DATE, UNKNOWN -> {
         if (isDifference) {
           yield new Call(name, List.of(date, Casts.convert(right, DATE, zone)), INTEGER);

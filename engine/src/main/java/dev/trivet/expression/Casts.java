@@ -8,6 +8,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.datetime.DateTimes;
 import dev.trivet.expression.datetime.TimeZones;
 import dev.trivet.expression.text.TextFormat;
 import dev.trivet.expression.value.Constants;
@@ -108,6 +109,7 @@ public final class Casts {
   public static boolean isImplicit(DataType source, DataType target) {
     return source.kind() == Kind.UNKNOWN
         || (source.kind() == Kind.NUMERIC && target.kind() == Kind.DECIMAL)
+        || (source.kind() == Kind.TIME && target.kind() == Kind.INTERVAL)
         || (CommonTypes.isSameCategory(source, target)
             && CommonTypes.getRank(source) <= CommonTypes.getRank(target));
   }
@@ -170,13 +172,25 @@ public final class Casts {
                 List.of(TimeZones.toConstant(zone), convert(argument, TIMESTAMP, zone)));
       }
     }
+    if (extractsTimeOfDay(source, type)) {
+      return Functions.resolve("time", List.of(argument));
+    }
+    if (source.kind() == Kind.TIME && type.kind() == Kind.INTERVAL) {
+      return Functions.resolve("interval", List.of(argument));
+    }
     return ConstantFolder.foldNode(new Cast(argument, type));
   }
 
   private static boolean isAssignable(DataType source, DataType target) {
-    return source.kind() == Kind.UNKNOWN
+    return isImplicit(source, target)
         || target.isString()
+        || extractsTimeOfDay(source, target)
         || CommonTypes.isSameCategory(source, target);
+  }
+
+  private static boolean extractsTimeOfDay(DataType source, DataType target) {
+    return target.kind() == Kind.TIME
+        && (DateTimes.isTimestamp(source) || source.kind() == Kind.INTERVAL);
   }
 
   private static Expression createCall(

@@ -67,6 +67,13 @@ public final class CommonTypes {
       } else if (isSameCategory(common, type)) {
         isUniform &= common.equals(type);
         common = getRank(type) > getRank(common) ? type : common;
+      } else if ((common.kind() == Kind.TIME && isDateTime(type))
+          || (type.kind() == Kind.TIME && isDateTime(common))) {
+        // PostgreSQL has TIME in the category of dates, but no implicit cast between them.
+        throw new TrivetException(
+            SqlState.CANNOT_COERCE,
+            "%s could not convert type %s to %s"
+                .formatted(construct, Errors.getTypeName(type), Errors.getTypeName(common)));
       } else {
         throw new TrivetException(
             SqlState.DATATYPE_MISMATCH,

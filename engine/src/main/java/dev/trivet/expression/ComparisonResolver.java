@@ -22,10 +22,12 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,10 @@ public final class ComparisonResolver {
   static Expression resolve(String name, Expression left, Expression right, ZoneId zone) {
     Expression a = CommonTypes.typeLiteral(left, right.type(), zone);
     Expression b = CommonTypes.typeLiteral(right, a.type(), zone);
+    if (EnumSet.of(a.type().kind(), b.type().kind()).equals(Set.of(Kind.TIME, Kind.INTERVAL))) {
+      a = Casts.convert(a, DataType.INTERVAL, zone);
+      b = Casts.convert(b, DataType.INTERVAL, zone);
+    }
     if (!CommonTypes.isSameCategory(a.type(), b.type())) {
       throw OverloadResolver.createUndefined(
           Comparison.find(name) == null ? "=" : name, List.of(left, right));

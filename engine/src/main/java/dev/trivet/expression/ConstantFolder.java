@@ -172,7 +172,8 @@ public final class ConstantFolder {
   private static boolean isStable(Expression expression) {
     if (expression instanceof Cast cast) {
       return cast.argument().type().isString()
-          && List.of(DataType.DATE, DataType.TIMESTAMP, DataType.INTERVAL).contains(cast.type());
+          && List.of(DataType.DATE, DataType.TIME, DataType.TIMESTAMP, DataType.INTERVAL)
+              .contains(cast.type());
     }
     return expression instanceof Call call
         && ((STABLE_FUNCTIONS.contains(call.function())

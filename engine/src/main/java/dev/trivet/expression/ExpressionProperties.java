@@ -15,9 +15,13 @@ import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import java.math.BigDecimal;
+import java.util.Set;
 
 /** Facts that decide where an expression may be moved. */
 public final class ExpressionProperties {
+  private static final Set<String> VOLATILE_FUNCTIONS =
+      Set.of("random", "clock_timestamp", "gen_random_uuid");
+
   private ExpressionProperties() {}
 
   /** Returns false only if no input can make {@code expression} raise an error. */
@@ -34,8 +38,7 @@ public final class ExpressionProperties {
 
   /** Returns whether two evaluations on the same row may differ, as for {@code random()}. */
   public static boolean isVolatile(Expression expression) {
-    return (expression instanceof Call call
-            && (call.function().equals("random") || call.function().equals("clock_timestamp")))
+    return (expression instanceof Call call && VOLATILE_FUNCTIONS.contains(call.function()))
         || Expressions.getChildren(expression).stream().anyMatch(ExpressionProperties::isVolatile);
   }
 

@@ -119,6 +119,9 @@ public final class Functions {
     if (NumericMath.isExact(type) && right.type().isFloatingPoint()) {
       type = DOUBLE;
     }
+    if (type.kind() == Kind.TIME && right.type().kind() == Kind.INTERVAL) {
+      type = DataType.INTERVAL;
+    }
     if (type.isString()) {
       DataType operandType = ComparisonResolver.findStringOperandType(type, right.type());
       type = operandType.kind() == type.kind() ? type : operandType;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
+import dev.trivet.columnar.Interval;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Expand;
 import dev.trivet.plan.PlanNode.Join;
@@ -44,6 +45,7 @@ public final class Domains {
       case BOOLEAN -> Domain.ofRange(true, 0, 1);
       case SMALLINT -> Domain.ofRange(true, Short.MIN_VALUE, Short.MAX_VALUE);
       case INTEGER -> Domain.ofRange(true, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case TIME -> Domain.ofRange(true, 0, Interval.MICROSECONDS_PER_DAY);
       case DECIMAL -> {
         if (!type.isLong()) {
           yield Domain.ANY;

@@ -2,6 +2,7 @@ package dev.trivet.copy;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.Interval;
@@ -72,6 +73,7 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
         output.writeLong(interval.microseconds());
         output.writeInt(interval.days()).writeInt(interval.months());
       }
+      case UUID -> output.writeBytes(((ByteStringVector) vector).copyValue(row));
       default -> output.writeLong(value);
     }
   }
@@ -116,6 +118,12 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
         long microseconds = input.readLong();
         int days = input.readInt();
         yield Constants.ofInterval(new Interval(input.readInt(), days, microseconds));
+      }
+      case TIME -> Constant.ofLong(type, TypeRanges.check(type, input.readLong()));
+      case UUID -> {
+        byte[] value = new byte[DataType.UUID_BYTES];
+        input.readBytes(value);
+        yield new Constant(type, null, new Bytes(value));
       }
       default -> Constant.ofLong(type, input.readLong());
     };

@@ -159,9 +159,9 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
       case CHAR, VARCHAR ->
           row.setValue("character_maximum_length", type.precision() == 0 ? null : type.precision());
       case DATE -> row.setValue("datetime_precision", 0);
-      case TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
           row.setValue("datetime_precision", MICROSECOND_DIGITS);
-      case BOOLEAN, TEXT, UNKNOWN -> row;
+      case BOOLEAN, TEXT, UUID, UNKNOWN -> row;
     };
   }
 

@@ -19,10 +19,12 @@ public enum PgType {
   BPCHAR(1042, 1014, -1, 'S', DataType.of(DataType.Kind.CHAR)),
   VARCHAR(1043, 1015, -1, 'S', DataType.VARCHAR),
   DATE(1082, 1182, 4, 'D', DataType.DATE),
+  TIME(1083, 1183, 8, 'D', DataType.TIME),
   TIMESTAMP(1114, 1115, 8, 'D', DataType.TIMESTAMP),
   TIMESTAMPTZ(1184, 1185, 8, 'D', DataType.TIMESTAMPTZ),
   INTERVAL(1186, 1187, 16, 'T', DataType.INTERVAL),
-  NUMERIC(1700, 1231, -1, 'N', DataType.NUMERIC);
+  NUMERIC(1700, 1231, -1, 'N', DataType.NUMERIC),
+  UUID(2950, 2951, 16, 'U', DataType.UUID);
 
   /** PostgreSQL adds the size of a length header to each type modifier. */
   private static final int MODIFIER_OFFSET = 4;
@@ -57,9 +59,11 @@ public enum PgType {
       case VARCHAR -> VARCHAR;
       case TEXT, UNKNOWN -> TEXT;
       case DATE -> DATE;
+      case TIME -> TIME;
       case TIMESTAMP -> TIMESTAMP;
       case TIMESTAMPTZ -> TIMESTAMPTZ;
       case INTERVAL -> INTERVAL;
+      case UUID -> UUID;
     };
   }
 

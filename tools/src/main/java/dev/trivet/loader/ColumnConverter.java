@@ -8,7 +8,7 @@ import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
-import dev.trivet.columnar.Decimals;
+import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -18,6 +18,7 @@ import dev.trivet.copy.FieldParser;
 import dev.trivet.copy.ValueErrors;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ExpressionCompiler;
+import dev.trivet.expression.datetime.DateTimes;
 import dev.trivet.expression.kernel.CompiledExpression;
 import dev.trivet.expression.text.TextFormat;
 import dev.trivet.expression.value.TypeRanges;
@@ -54,7 +55,11 @@ final class ColumnConverter {
     this.column = column;
     decoder = new ParquetDecoder(source);
     cast =
-        decoder.getType().isString() ? createParser(column.type()) : createCast(source.timeZone());
+        switch (decoder.getType().kind()) {
+          case TEXT -> createParser(column.type());
+          case UUID -> createUuidConversion();
+          default -> createCast(source.timeZone());
+        };
   }
 
   /** Converts the reader's rows from {@code start}, which is row {@code firstRow} of the file. */
@@ -68,7 +73,11 @@ final class ColumnConverter {
               .formatted(
                   getLocation(firstRow + truncatedRow),
                   column.name(),
-                  decoder.getType().equals(DataType.INTERVAL) ? "duration" : "timestamp"));
+                  switch (decoder.getType().kind()) {
+                    case INTERVAL -> "duration";
+                    case TIME -> "time";
+                    default -> "timestamp";
+                  }));
     }
     Vector vector;
     try {
@@ -110,8 +119,26 @@ final class ColumnConverter {
         : new TextFormat(type, ZoneOffset.UTC).format(vector, row);
   }
 
+  /** A UUID is converted as its text is, which {@code --null} may name. */
+  private Function<Batch, Vector> createUuidConversion() {
+    if (column.type().equals(DataType.UUID) && parsers.options().nullText().isEmpty()) {
+      return batch -> batch.getColumn(0);
+    }
+    CompiledExpression formatter = compileCast(DataType.UUID, DataType.TEXT);
+    return createParser(column.type())
+        .compose(batch -> new Batch(batch.rowCount(), formatter.evaluate(batch)));
+  }
+
   private Function<Batch, Vector> createCast(@Nullable String timeZone) {
     DataType source = decoder.getType();
+    if (DateTimes.isTimestamp(source)
+        && column.type().equals(DataType.TIME)
+        && !parsers.options().allowRounding()) {
+      throw new TrivetException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "column \"%s\": type %s would lose the date; --allow-rounding accepts that"
+              .formatted(column.name(), column.type()));
+    }
     CompiledExpression expression = compileCast(source, column.type());
     CompiledExpression inverse =
         needsRoundTrip(source, column.type()) ? compileCast(column.type(), source) : null;
@@ -152,7 +179,8 @@ final class ColumnConverter {
         ? CommonType.isFixedPoint(target) && target.scale() < source.scale()
         : source.isFloatingPoint()
             || source.equals(DataType.NUMERIC)
-            || target.equals(DataType.DATE);
+            || target.equals(DataType.DATE)
+            || target.equals(DataType.TIME);
   }
 
   /** Returns whether the cast keeps no offset from UTC, and must not lose one. */
@@ -185,7 +213,7 @@ final class ColumnConverter {
 
   private static boolean isEqual(DataType type, Vector left, Vector right, int row) {
     if (!type.isLong()) {
-      return Decimals.read(type, left, row).compareTo(Decimals.read(type, right, row)) == 0;
+      return Keys.compare(type, left, row, right, row) == 0;
     }
     long leftBits = ((LongVector) left).values()[row];
     long rightBits = ((LongVector) right).values()[row];

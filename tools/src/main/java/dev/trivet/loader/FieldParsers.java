@@ -57,6 +57,14 @@ record FieldParsers(
               IntervalChecker::isPlain,
               new IntervalChecker(options.allowRounding())::checkText,
               format);
+      case TIME ->
+          new NormalizingParser(
+              TimeChecker::isPlain, new TimeChecker(options.allowRounding())::checkText, format);
+      case UUID ->
+          new NormalizingParser(
+              (data, start, end) -> start < end && data[start] > ' ' && data[end - 1] > ' ',
+              text -> text,
+              format);
       case BOOLEAN -> new NormalizingParser((_, _, _) -> true, text -> text, format);
       default -> {
         NumberNormalizer numbers = new NumberNormalizer(column, this);

@@ -20,7 +20,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +89,8 @@ final class ParquetDecoder {
     }
     if (logicalType instanceof LogicalType.TimestampType timestamp) {
       convertToMicroseconds(timestamp.unit(), nulls, rowCount);
+    } else if (logicalType instanceof LogicalType.TimeType time) {
+      convertToMicroseconds(time.unit(), nulls, rowCount);
     }
     return type.isLong()
         ? new LongVector(values, nulls)
@@ -177,7 +178,7 @@ final class ParquetDecoder {
 
   private Vector decodeBinary(
       BinaryValues input, boolean @Nullable [] nulls, int start, int rowCount) {
-    if (!type.isString() || logicalType instanceof LogicalType.UuidType) {
+    if (!type.isString() && !type.equals(DataType.UUID)) {
       return buildVector(rowCount, nulls, row -> decodeValue(input.getBinary(start + row), row));
     }
     strings.clear();
@@ -196,9 +197,6 @@ final class ParquetDecoder {
     if (logicalType instanceof LogicalType.DecimalType decimal) {
 
       return Constants.ofDecimal(type, new BigDecimal(new BigInteger(value), decimal.scale()));
-    }
-    if (logicalType instanceof LogicalType.UuidType) {
-      return Constant.ofString(type, new UUID(bytes.getLong(), bytes.getLong()).toString());
     }
     bytes.order(ByteOrder.LITTLE_ENDIAN);
     if (schema.type() == PhysicalType.INT96) {

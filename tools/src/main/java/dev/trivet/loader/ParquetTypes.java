@@ -42,14 +42,15 @@ final class ParquetTypes {
               ? DataType.NUMERIC
               : DataType.decimal(decimal.precision(), decimal.scale());
       case LogicalType.DateType _ -> DataType.DATE;
+      case LogicalType.TimeType _ -> DataType.TIME;
       case LogicalType.TimestampType timestamp ->
           timestamp.isAdjustedToUTC() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
       case LogicalType.IntervalType _ -> DataType.INTERVAL;
+      case LogicalType.UuidType _ -> DataType.UUID;
       case LogicalType.Float16Type _ -> DataType.REAL;
       case LogicalType.StringType _,
           LogicalType.EnumType _,
           LogicalType.JsonType _,
-          LogicalType.UuidType _,
           LogicalType.NullType _ ->
           DataType.TEXT;
       default -> throw createUnsupported(column, typeName);
@@ -66,10 +67,15 @@ final class ParquetTypes {
       case LogicalType.DecimalType _ ->
           isBinary || type == PhysicalType.INT32 || type == PhysicalType.INT64;
       case LogicalType.DateType _ -> type == PhysicalType.INT32;
+      case LogicalType.TimeType time ->
+          type
+              == (time.unit() == LogicalType.TimeUnit.MILLIS
+                  ? PhysicalType.INT32
+                  : PhysicalType.INT64);
       case LogicalType.TimestampType _ -> type == PhysicalType.INT64;
       case LogicalType.IntervalType _ -> hasFixedLength(column, 3 * Integer.BYTES);
       case LogicalType.Float16Type _ -> hasFixedLength(column, Short.BYTES);
-      case LogicalType.UuidType _ -> hasFixedLength(column, 2 * Long.BYTES);
+      case LogicalType.UuidType _ -> hasFixedLength(column, DataType.UUID_BYTES);
       case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> isBinary;
       default -> true;
     };

@@ -40,7 +40,10 @@ final class TypeInference {
           new Candidate(DataType.DOUBLE, NUMBER + "|" + SCIENTIFIC + "|NaN|-?(Infinity|inf)"),
           new Candidate(DataType.DATE, DATE),
           new Candidate(DataType.TIMESTAMP, DATE + "(" + TIME + ")?"),
-          new Candidate(DataType.TIMESTAMPTZ, DATE + TIME + " ?(Z|[-+][\\d:]+)"));
+          new Candidate(DataType.TIMESTAMPTZ, DATE + TIME + " ?(Z|[-+][\\d:]+)"),
+          // Without seconds, it may be a duration in minutes or a score.
+          new Candidate(DataType.TIME, "([01]\\d|2[0-3]):[0-5]\\d:[0-5]\\d(\\.\\d+)?"),
+          new Candidate(DataType.UUID, "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"));
 
   private final List<Trial> trials = new ArrayList<>();
   private final Set<DataType> declaredTypes = new HashSet<>();

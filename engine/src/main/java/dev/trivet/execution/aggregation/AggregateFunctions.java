@@ -112,6 +112,9 @@ public final class AggregateFunctions {
   }
 
   private static @Nullable Signature resolveUnary(String function, DataType givenType) {
+    if (givenType.equals(DataType.TIME) && (function.equals("sum") || function.equals("avg"))) {
+      return resolveUnary(function, INTERVAL);
+    }
     DataType type = Signature.resolveUnknown(givenType);
     DataType resultType =
         switch (function) {
@@ -119,7 +122,11 @@ public final class AggregateFunctions {
           case "sum" -> findSumType(type);
           case "avg" -> type.equals(INTERVAL) ? INTERVAL : findStatisticType(type);
           case "min", "max" ->
-              type.equals(BOOLEAN) ? null : type.kind() == Kind.VARCHAR ? TEXT : type;
+              switch (type.kind()) {
+                case BOOLEAN, UUID -> null;
+                case VARCHAR -> TEXT;
+                default -> type;
+              };
           case "any_value", "mode" -> type;
           case "bool_and", "bool_or" -> {
             type = BOOLEAN;
@@ -145,6 +152,9 @@ public final class AggregateFunctions {
     }
     if (!isCastableToDouble(first)) {
       return null;
+    }
+    if (function.equals("percentile_cont") && second.equals(DataType.TIME)) {
+      return resolveBinary(function, first, INTERVAL);
     }
     if (function.equals("percentile_disc")
         || (function.equals("percentile_cont") && second.equals(INTERVAL))) {

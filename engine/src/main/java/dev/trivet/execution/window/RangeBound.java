@@ -15,6 +15,7 @@ import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.Functions;
 import dev.trivet.expression.kernel.CompiledExpression;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.SortKey;
 import dev.trivet.plan.WindowCall.Bound;
 import dev.trivet.plan.WindowCall.BoundKind;
@@ -64,8 +65,12 @@ final class RangeBound implements FrameBound {
     return position;
   }
 
-  /** An integer limit may lie outside its type's range, which is no error in PostgreSQL. */
+  /** An integer or TIME limit may lie outside its type's range, which is no error in PostgreSQL. */
   private static Expression widen(Expression key) {
+    if (key.type().kind() == Kind.TIME) {
+      // The offset is in microseconds.
+      return Expressions.getPhysicalValue(key);
+    }
     return key.type().isInteger()
         ? new Expression.Cast(
             key, DataType.decimal(key.type().equals(DataType.BIGINT) ? 19 : 10, 0))

@@ -108,13 +108,19 @@ public enum DateField {
     };
   }
 
-  /** Returns the unscaled value of this field in a DATE, TIMESTAMP or TIMESTAMPTZ. */
+  /** Returns the unscaled value of this field in a DATE, TIME, TIMESTAMP or TIMESTAMPTZ. */
   public long extract(DataType type, long value, ZoneId zone) {
     if (type.kind() == Kind.DATE) {
       return this == EPOCH ? value * 86_400 : extractFromDate(type, LocalDate.ofEpochDay(value));
     }
     if (this == EPOCH) {
       return value;
+    }
+    if (type.kind() == Kind.TIME) {
+      if (!isTimeOfDay()) {
+        throw createUnsupported(type);
+      }
+      return extractFromTime(value);
     }
     long local = value;
     if (type.kind() == Kind.TIMESTAMPTZ) {

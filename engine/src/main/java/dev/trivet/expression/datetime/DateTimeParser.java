@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Text input of dates and timestamps: ISO 8601, month-first numeric dates and month names. */
+/** Text input of dates and times: ISO 8601, month-first numeric dates and month names. */
 public final class DateTimeParser {
   private static final String TIME_AND_ZONE =
       "(?:(?: +|t)(?<hour>[0-9]{1,2}):(?<minute>[0-9]{1,2})"
@@ -38,6 +38,15 @@ public final class DateTimeParser {
               "(?<day>[0-9]{1,2})[ -]+(?<month>[a-z]{3,9})[ ,-]+(?<year>[0-9]{2,7})")
           .map(date -> Pattern.compile(date + TIME_AND_ZONE))
           .toList();
+
+  /** The start of a TIME that has no date: {@code t040506}, {@code 05:06.7} or {@code 4:05}. */
+  private static final Pattern LONE_TIME =
+      Pattern.compile(
+          "^t?(?:([0-9]{2})([0-9]{2})([0-9]{2})?(?![0-9/]|-[0-9a-z]+-|\\.[0-9a-z]+\\.)"
+              + "|(?<minutes>(?=[0-9]+:[0-9]+\\.))|(?=[0-9]+:))");
+
+  /** A TIME accepts a date only as one token with separators. */
+  private static final Pattern DATE_BEFORE_TIME = Pattern.compile("\\w+[-/.]\\w+[-/.][0-9]+ ");
 
   /** A field such as {@code T10}, which has the syntax of a POSIX zone but is none. */
   private static final Pattern LABELLED_FIELD =
@@ -70,14 +79,9 @@ public final class DateTimeParser {
       return 0;
     }
     if (UNSUPPORTED_VALUES.contains(input)) {
-      throw Errors.createUnsupported("the date/time value \"" + text + "\"");
+      throw createUnsupportedValue(text);
     }
-    Matcher fields =
-        LAYOUTS.stream()
-            .map(layout -> layout.matcher(input))
-            .filter(Matcher::matches)
-            .findFirst()
-            .orElseThrow(() -> createLayoutError(type, text));
+    Matcher fields = matchLayout(input, type, text);
     LocalDate date = parseDate(fields, type, text);
     long time = parseTime(fields, text);
     ZoneId zone = parseZone(fields.group("zone"), sessionZone, type, text);
@@ -92,6 +96,31 @@ public final class DateTimeParser {
         type, type.kind() == Kind.TIMESTAMP ? local : TimeZones.convertToInstant(local, zone));
   }
 
+  /** Parses a TIME. A date and a zone are validated, and have no effect. */
+  public static long parseTimeOfDay(String text) {
+    String input = SqlWhitespace.stripText(text).toLowerCase(Locale.ROOT);
+    if (input.equals("allballs")) {
+      return 0;
+    }
+    if (input.equals("now")) {
+      throw createUnsupportedValue(text);
+    }
+    Matcher loneTime = LONE_TIME.matcher(input);
+    boolean hasDate = !loneTime.find();
+    Matcher fields =
+        matchLayout(hasDate ? input : "2000-01-01 " + expandTime(loneTime), DataType.TIME, text);
+    if (fields.group("hour") == null || !DATE_BEFORE_TIME.matcher(fields.group()).lookingAt()) {
+      throw Errors.createInvalidText(DataType.TIME, text);
+    }
+    LocalDate _ = parseDate(fields, DataType.TIME, text);
+    long time = parseTime(fields, text);
+    ZoneId zone = parseZone(fields.group("zone"), ZoneOffset.UTC, DataType.TIME, text);
+    if (!hasDate && !zone.getRules().isFixedOffset()) {
+      throw Errors.createInvalidText(DataType.TIME, text);
+    }
+    return time;
+  }
+
   public static TrivetException createFieldOverflow(String text) {
     return new TrivetException(
         SqlState.DATETIME_FIELD_OVERFLOW, "date/time field value out of range: \"" + text + "\"");
@@ -102,8 +131,29 @@ public final class DateTimeParser {
     return twoDigits + (twoDigits < 70 ? 2000 : 1900);
   }
 
+  /** Rewrites the input of a match of {@link #LONE_TIME} to start with hours and a colon. */
+  private static String expandTime(Matcher loneTime) {
+    if (loneTime.group(1) != null) {
+      return loneTime.replaceFirst(loneTime.group(3) == null ? "$1:$2" : "$1:$2:$3");
+    }
+    return loneTime.replaceFirst(loneTime.group("minutes") == null ? "" : "0:");
+  }
+
+  private static Matcher matchLayout(String input, DataType type, String text) {
+    return LAYOUTS.stream()
+        .map(layout -> layout.matcher(input))
+        .filter(Matcher::matches)
+        .findFirst()
+        .orElseThrow(() -> createLayoutError(type, text));
+  }
+
+  private static TrivetException createUnsupportedValue(String text) {
+    return Errors.createUnsupported("the date/time value \"" + text + "\"");
+  }
+
   private static TrivetException createLayoutError(DataType type, String text) {
-    return LONE_FIELD_OUT_OF_RANGE.matcher(SqlWhitespace.stripText(text)).matches()
+    return type.kind() != Kind.TIME
+            && LONE_FIELD_OUT_OF_RANGE.matcher(SqlWhitespace.stripText(text)).matches()
         ? createFieldOverflow(text)
         : Errors.createInvalidText(type, text);
   }

@@ -9,7 +9,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 
-/** Text output of dates and timestamps in the ISO style. */
+/** Text output of dates, times and timestamps in the ISO style. */
 public final class DateTimePrinter {
   private DateTimePrinter() {}
 
@@ -29,6 +29,12 @@ public final class DateTimePrinter {
       text.append(formatOffset(TimeZones.getOffsetSeconds(value, zone)));
     }
     return text.append(date.getYear() > 0 ? "" : " BC").toString();
+  }
+
+  public static String formatTime(long microseconds) {
+    StringBuilder text = new StringBuilder();
+    appendTime(text, microseconds);
+    return text.toString();
   }
 
   /** Appends the magnitude of a time, with a fraction only if it has one. */

@@ -6,6 +6,7 @@ import static dev.trivet.columnar.DataType.INTEGER;
 import static dev.trivet.columnar.DataType.INTERVAL;
 import static dev.trivet.columnar.DataType.NUMERIC;
 import static dev.trivet.columnar.DataType.TEXT;
+import static dev.trivet.columnar.DataType.TIME;
 import static dev.trivet.columnar.DataType.TIMESTAMP;
 import static dev.trivet.columnar.DataType.TIMESTAMPTZ;
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
@@ -143,7 +144,7 @@ final class DateTimeFunctions {
   }
 
   private static void registerFields(FunctionRegistry registry) {
-    for (DataType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+    for (DataType type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       Function<String, DateField> parser = name -> DateField.parse(name, type);
       registry
           .define("extract", NUMERIC, TEXT, type)

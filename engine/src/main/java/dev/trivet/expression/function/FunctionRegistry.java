@@ -32,6 +32,8 @@ public final class FunctionRegistry {
     StringFunctions.register(registry);
     PatternFunctions.register(registry);
     DateTimeFunctions.register(registry);
+    TimeFunctions.register(registry);
+    UuidFunctions.register(registry);
     FormattingFunctions.register(registry);
     RowDigestFunction.register(registry);
     return registry;

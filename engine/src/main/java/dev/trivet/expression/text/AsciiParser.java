@@ -21,7 +21,7 @@ final class AsciiParser {
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
   private static final int DATE_LENGTH = "YYYY-MM-DD".length();
-  private static final int TIMESTAMP_LENGTH = "YYYY-MM-DD HH:MM:SS".length();
+  private static final int TIME_LENGTH = "HH:MM:SS".length();
   private static final int FRACTION_DIGITS = 6;
 
   private AsciiParser() {}
@@ -77,30 +77,36 @@ final class AsciiParser {
 
   /** Parses {@code YYYY-MM-DD HH:MM:SS} with up to six fraction digits. */
   static long parseTimestamp(byte[] data, int start, int end) {
-    int fractionStart = start + TIMESTAMP_LENGTH + 1;
+    int dateEnd = start + DATE_LENGTH;
+    if (end <= dateEnd || (data[dateEnd] != ' ' && data[dateEnd] != 'T')) {
+      return UNRECOGNIZED;
+    }
+    long days = parseDate(data, start, dateEnd);
+    long time = parseTime(data, dateEnd + 1, end);
+    return days == UNRECOGNIZED || time == UNRECOGNIZED
+        ? UNRECOGNIZED
+        : days * MICROSECONDS_PER_DAY + time;
+  }
+
+  /** Parses {@code HH:MM:SS} with up to six fraction digits. */
+  static long parseTime(byte[] data, int start, int end) {
+    int fractionStart = start + TIME_LENGTH + 1;
     int fractionLength = Math.max(0, end - fractionStart);
-    if (end - start < TIMESTAMP_LENGTH
+    if (end - start < TIME_LENGTH
         || fractionLength > FRACTION_DIGITS
-        || (data[start + 10] != ' ' && data[start + 10] != 'T')
-        || data[start + 13] != ':'
-        || data[start + 16] != ':'
+        || data[start + 2] != ':'
+        || data[start + 5] != ':'
         || (end >= fractionStart && data[fractionStart - 1] != '.')) {
       return UNRECOGNIZED;
     }
-    long days = parseDate(data, start, start + DATE_LENGTH);
-    int hour = parseDigits(data, start + 11, 2);
-    int minute = parseDigits(data, start + 14, 2);
-    int second = parseDigits(data, start + 17, 2);
+    int hour = parseDigits(data, start, 2);
+    int minute = parseDigits(data, start + 3, 2);
+    int second = parseDigits(data, start + 6, 2);
     int fraction = parseDigits(data, fractionStart, fractionLength);
-    if (days == UNRECOGNIZED
-        || (hour | minute | second | fraction) < 0
-        || hour > 23
-        || minute > 59
-        || second > 59) {
+    if ((hour | minute | second | fraction) < 0 || hour > 23 || minute > 59 || second > 59) {
       return UNRECOGNIZED;
     }
-    return days * MICROSECONDS_PER_DAY
-        + DateTimes.combineTime(hour, minute, second * MICROSECONDS_PER_SECOND)
+    return DateTimes.combineTime(hour, minute, second * MICROSECONDS_PER_SECOND)
         + fraction * NumericMath.getPowerOfTen(FRACTION_DIGITS - fractionLength);
   }
 

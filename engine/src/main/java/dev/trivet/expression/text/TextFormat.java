@@ -39,12 +39,17 @@ public record TextFormat(DataType type, ZoneId zone) {
       ((BytesVectorBuilder) builder).append(data, start, Strings.fitLength(data, start, end, type));
       return;
     }
+    if (type.kind() == Kind.UUID) {
+      ((BytesVectorBuilder) builder).append(UuidText.parse(data, start, end));
+      return;
+    }
     long value =
         switch (type.kind()) {
           case SMALLINT, INTEGER, BIGINT, DECIMAL ->
               AsciiParser.parseNumber(data, start, end, type);
           case BOOLEAN -> AsciiParser.parseBoolean(data, start, end);
           case DATE -> AsciiParser.parseDate(data, start, end);
+          case TIME -> AsciiParser.parseTime(data, start, end);
           case TIMESTAMP -> AsciiParser.parseTimestamp(data, start, end);
           default -> AsciiParser.UNRECOGNIZED;
         };
@@ -71,6 +76,8 @@ public record TextFormat(DataType type, ZoneId zone) {
       case DECIMAL, NUMERIC -> Decimals.read(type, vector, row).toPlainString();
       case REAL, DOUBLE -> FloatText.format(type, Double.longBitsToDouble(value));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimePrinter.format(type, value, zone);
+      case TIME -> DateTimePrinter.formatTime(value);
+      case UUID -> new String(formatBytes(vector, row), UTF_8);
       case INTERVAL -> IntervalText.format(Interval.read((ByteStringVector) vector, row));
       case CHAR, VARCHAR, TEXT, UNKNOWN -> {
         String text = new String(((ByteStringVector) vector).copyValue(row), UTF_8);
@@ -84,6 +91,9 @@ public record TextFormat(DataType type, ZoneId zone) {
   public byte[] formatBytes(Vector vector, int row) {
     if (type.kind() == Kind.VARCHAR || type.kind() == Kind.TEXT) {
       return ((ByteStringVector) vector).copyValue(row);
+    }
+    if (type.kind() == Kind.UUID) {
+      return UuidText.format((ByteStringVector) vector, row);
     }
     boolean fitsLong =
         vector instanceof LongVector
@@ -105,6 +115,7 @@ public record TextFormat(DataType type, ZoneId zone) {
       case BOOLEAN -> parseBoolean(text);
       case REAL, DOUBLE -> Double.doubleToLongBits(FloatText.parse(type, text));
       case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(type, text, zone);
+      case TIME -> DateTimeParser.parseTimeOfDay(text);
       default -> parseInteger(text);
     };
   }

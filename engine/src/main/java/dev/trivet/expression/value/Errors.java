@@ -17,6 +17,7 @@ public final class Errors {
     return switch (type.kind()) {
       case DATE, INTERVAL ->
           new TrivetException(SqlState.DATETIME_FIELD_OVERFLOW, type + " out of range");
+      case TIME -> new TrivetException(SqlState.DATETIME_FIELD_OVERFLOW, "time out of range");
       case TIMESTAMP, TIMESTAMPTZ ->
           new TrivetException(SqlState.DATETIME_FIELD_OVERFLOW, "timestamp out of range");
       case DECIMAL, NUMERIC -> createNumericRangeError("numeric field overflow");
@@ -36,10 +37,10 @@ public final class Errors {
   public static TrivetException createInvalidText(DataType type, String text) {
     SqlState sqlState =
         switch (type.kind()) {
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME_FORMAT;
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlState.INVALID_DATETIME_FORMAT;
           default -> SqlState.INVALID_TEXT_REPRESENTATION;
         };
-    String name = type.kind() == Kind.TIMESTAMP ? "timestamp" : getTypeName(type);
+    String name = getTypeName(type).replace(" without time zone", "");
     return new TrivetException(
         sqlState, "invalid input syntax for type " + name + ": \"" + text + "\"");
   }

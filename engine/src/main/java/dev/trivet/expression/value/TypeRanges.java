@@ -28,7 +28,7 @@ public final class TypeRanges {
 
   public static long getMinimum(DataType type) {
     return switch (type.kind()) {
-      case BOOLEAN -> 0;
+      case BOOLEAN, TIME -> 0;
       case DATE -> FIRST_DAY;
       case TIMESTAMP, TIMESTAMPTZ -> FIRST_DAY * MICROSECONDS_PER_DAY;
       case DECIMAL -> type.isLong() ? -getMaximum(type) : Long.MIN_VALUE;
@@ -42,6 +42,7 @@ public final class TypeRanges {
       case SMALLINT -> Short.MAX_VALUE;
       case INTEGER -> Integer.MAX_VALUE;
       case DATE -> LAST_DAY;
+      case TIME -> MICROSECONDS_PER_DAY;
       case TIMESTAMP, TIMESTAMPTZ -> TIMESTAMP_END_DAY * MICROSECONDS_PER_DAY - 1;
       case DECIMAL ->
           type.isLong() ? NumericMath.getPowerOfTen(type.precision()) - 1 : Long.MAX_VALUE;

@@ -57,7 +57,17 @@ final class CallBinder {
 
   /** Type names that PostgreSQL also accepts as functions: {@code date(x)} is {@code x::date}. */
   private static final Set<String> CAST_FUNCTIONS =
-      Set.of("bool", "int2", "int4", "int8", "float4", "float8", "text", "date", "timestamptz");
+      Set.of(
+          "bool",
+          "int2",
+          "int4",
+          "int8",
+          "float4",
+          "float8",
+          "text",
+          "date",
+          "timestamptz",
+          "uuid");
 
   private final BindContext context;
   private final ExpressionBinder expressions;

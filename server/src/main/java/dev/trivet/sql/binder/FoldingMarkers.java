@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class FoldingMarkers {
   /** The text of these types depends on settings. */
   private static final Set<DataType> TEMPORAL_TYPES =
-      Set.of(DataType.DATE, DataType.TIMESTAMP, DataType.TIMESTAMPTZ, DataType.INTERVAL);
+      Set.of(
+          DataType.DATE,
+          DataType.TIME,
+          DataType.TIMESTAMP,
+          DataType.TIMESTAMPTZ,
+          DataType.INTERVAL);
 
   private FoldingMarkers() {}
 

@@ -68,7 +68,10 @@ final class SessionFunctions {
               typing.castExplicitly(
                   createTimestamp(session.getTransactionStartTime()), DataType.TIMESTAMP);
           case "current_date" -> getCurrentDate();
-          case "current_time", "localtime" -> throw SqlException.unsupported("type time", position);
+          case "localtime" ->
+              typing.castExplicitly(
+                  createTimestamp(session.getTransactionStartTime()), DataType.TIME);
+          case "current_time" -> throw SqlException.unsupported("type timetz", position);
           case "current_user", "current_role", "user" ->
               createText(session.getAccess().getRole().name());
           case "session_user" -> createText(session.getUserName());

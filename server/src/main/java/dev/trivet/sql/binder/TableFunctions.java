@@ -145,7 +145,7 @@ final class TableFunctions {
     return switch (bounds.kind()) {
       case DATE -> DataType.TIMESTAMPTZ;
       case TIMESTAMP, TIMESTAMPTZ -> bounds;
-      case BOOLEAN, INTERVAL, CHAR, VARCHAR, TEXT ->
+      case BOOLEAN, TIME, INTERVAL, UUID, CHAR, VARCHAR, TEXT ->
           throw Signature.createUndefinedError(
               "generate_series", arguments.stream().map(Expression::type).toList());
       default -> findNumberType(arguments);

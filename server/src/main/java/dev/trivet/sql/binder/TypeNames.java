@@ -28,6 +28,7 @@ public final class TypeNames {
           Map.entry("text", DataType.TEXT),
           Map.entry("date", DataType.DATE),
           Map.entry("interval", DataType.INTERVAL),
+          Map.entry("uuid", DataType.UUID),
           Map.entry("oid", DataType.BIGINT),
           Map.entry("name", DataType.TEXT),
           Map.entry("char", DataType.TEXT));
@@ -60,13 +61,11 @@ public final class TypeNames {
           "serial4",
           "serial8",
           "smallserial",
-          "time",
           "timetz",
           "tsquery",
           "tsrange",
           "tstzrange",
           "tsvector",
-          "uuid",
           "varbit",
           "xml");
 
@@ -85,14 +84,18 @@ public final class TypeNames {
           getModifier(type, 1, MAX_DOUBLE_BITS, MAX_DOUBLE_BITS) <= MAX_REAL_BITS
               ? DataType.REAL
               : DataType.DOUBLE;
-      case "timestamp", "timestamptz" -> {
-        if (getModifier(type, 0, MICROSECOND_DIGITS, MICROSECOND_DIGITS) < MICROSECOND_DIGITS) {
-          throw SqlException.unsupported("a timestamp precision below 6", type.position());
-        }
-        yield name.equals("timestamp") ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
-      }
+      case "time" -> checkFullPrecision(type, "time", DataType.TIME);
+      case "timestamp" -> checkFullPrecision(type, "timestamp", DataType.TIMESTAMP);
+      case "timestamptz" -> checkFullPrecision(type, "timestamp", DataType.TIMESTAMPTZ);
       default -> resolvePlain(type);
     };
+  }
+
+  private static DataType checkFullPrecision(TypeName type, String family, DataType resolved) {
+    if (getModifier(type, 0, MICROSECOND_DIGITS, MICROSECOND_DIGITS) < MICROSECOND_DIGITS) {
+      throw SqlException.unsupported("a " + family + " precision below 6", type.position());
+    }
+    return resolved;
   }
 
   private static DataType resolvePlain(TypeName type) {

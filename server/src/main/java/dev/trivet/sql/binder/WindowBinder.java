@@ -157,6 +157,11 @@ final class WindowBinder {
       throw new SqlException(
           SqlState.NULL_VALUE_NOT_ALLOWED, "frame offset must not be null", position);
     }
+    if (unit == FrameUnit.RANGE
+        && !offset.isNull()
+        && order.getFirst().expression().type().equals(DataType.TIME)) {
+      offset = convertToTimeOffset(offset);
+    }
     Expression isNegative =
         typing.resolveCall("<", offset, typing.resolveCall("-", offset, offset));
     if (isFloatValue(offset, "Infinity")) {
@@ -172,6 +177,16 @@ final class WindowBinder {
       checkIndependentOfTimeZone(order.getFirst().expression().type(), offset, position);
     }
     return new Bound(bound.kind(), offset);
+  }
+
+  /**
+   * Returns the microseconds of {@code interval}: over a TIME, its months and days have no effect.
+   * An offset of one day already reaches every value.
+   */
+  private static Constant convertToTimeOffset(Constant interval) {
+    long microseconds =
+        Interval.read((ByteStringVector) Constants.toVector(interval), 0).microseconds();
+    return Constant.ofLong(DataType.BIGINT, Math.min(microseconds, Interval.MICROSECONDS_PER_DAY));
   }
 
   private boolean isFloatValue(Constant offset, String value) {
@@ -210,7 +225,7 @@ final class WindowBinder {
                   ? distance.type()
                   : DataType.NUMERIC;
           case REAL, DOUBLE -> DataType.DOUBLE;
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> DataType.INTERVAL;
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> DataType.INTERVAL;
           default -> null;
         };
     if (type == null || !(Typing.isUntyped(distance) || Casts.isImplicit(distance.type(), type))) {
