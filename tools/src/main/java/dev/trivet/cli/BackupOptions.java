@@ -1,6 +1,5 @@
 package dev.trivet.cli;
 
-import dev.trivet.io.external.StoreLocation;
 import dev.trivet.loader.SqlUrl;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -11,7 +10,6 @@ import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Stream;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -35,7 +33,7 @@ final class BackupOptions {
       paramLabel = "LOCATION",
       description = {
         "A directory that every node sees, or s3://bucket/prefix.",
-        "S3 uses AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, and if they are set AWS_SESSION_TOKEN, AWS_REGION and AWS_ENDPOINT_URL."
+        S3Environment.DESCRIPTION
       })
   private String location;
 
@@ -76,14 +74,7 @@ final class BackupOptions {
       return List.of(Path.of(location).toAbsolutePath().normalize().toString());
     }
     List<String> arguments = new ArrayList<>(List.of(location));
-    for (String option : StoreLocation.S3_OPTIONS) {
-      String suffix = option.toUpperCase(Locale.ROOT);
-      Stream.of("AWS_" + suffix + "_S3", "AWS_" + suffix, "AWS_DEFAULT_" + suffix)
-          .map(System::getenv)
-          .filter(value -> value != null && !value.isEmpty())
-          .findFirst()
-          .ifPresent(value -> arguments.add(option + "=" + value));
-    }
+    S3Environment.readOptions().forEach((name, value) -> arguments.add(name + "=" + value));
     return arguments;
   }
 }

@@ -1,12 +1,11 @@
 package dev.trivet.cli;
 
-import dev.trivet.loader.FileLoader;
 import dev.trivet.loader.FileOptions;
 import dev.trivet.loader.LoadRequest;
 import dev.trivet.loader.LoadResult;
+import dev.trivet.loader.StagedInputs;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,7 +20,7 @@ import picocli.CommandLine.Spec;
     name = "load",
     sortOptions = false,
     description = {
-      "Loads CSV, TSV, gzip and Parquet files into a table as one atomic load.",
+      "Loads CSV, TSV, gzip, Zstandard and Parquet files into a table as one atomic load.",
       "Exit status 0 means that the rows are on disk on two nodes."
     },
     footer = "%nExample:%n  trivet load --url postgresql://user@host:5432/trivet sales day1/")
@@ -112,8 +111,11 @@ final class LoadCommand implements Runnable {
       index = "1..*",
       arity = "1..*",
       paramLabel = "FILE",
-      description = "Files, or directories of files.")
-  private List<Path> paths;
+      description = {
+        "Files, directories, s3://bucket/key or s3://bucket/prefix, or - for standard input.",
+        S3Environment.DESCRIPTION
+      })
+  private List<String> inputs;
 
   @Override
   public void run() {
@@ -133,11 +135,13 @@ final class LoadCommand implements Runnable {
             allowEmpty,
             ignoreTableLog);
     LoadRequest request =
-        new LoadRequest(url, table, paths, label, create, options, threadCount, replace);
+        new LoadRequest(url, table, List.of(), label, create, options, threadCount, replace);
     long startNanos = System.nanoTime();
     LoadResult result;
     try (ProgressBar progress = new ProgressBar(spec.commandLine().getErr())) {
-      result = FileLoader.load(request, progress);
+      result =
+          StagedInputs.loadArguments(
+              request, inputs, System.in, S3Environment.readOptions(), progress);
     }
     spec.commandLine()
         .getOut()

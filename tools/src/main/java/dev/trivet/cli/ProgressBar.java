@@ -15,7 +15,7 @@ final class ProgressBar implements LoadListener, AutoCloseable {
   private final boolean isTerminal =
       Optional.ofNullable(System.console()).map(Console::isTerminal).orElse(false);
   private final long intervalNanos = Duration.ofMillis(isTerminal ? 100 : 5000).toNanos();
-  private final long startNanos = System.nanoTime();
+  private long startNanos = System.nanoTime();
   private long drawnNanos = startNanos;
   private long totalBytes = 1;
   private long doneBytes;
@@ -27,6 +27,8 @@ final class ProgressBar implements LoadListener, AutoCloseable {
   @Override
   public synchronized void reportTotal(long sizeBytes) {
     totalBytes = Math.max(1, sizeBytes);
+    doneBytes = 0;
+    startNanos = System.nanoTime();
   }
 
   @Override

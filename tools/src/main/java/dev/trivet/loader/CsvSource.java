@@ -20,11 +20,15 @@ import java.util.HexFormat;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** The records of a delimited file, which may be compressed with gzip or have a byte-order mark. */
+/** The records of a delimited file, which may be compressed or have a byte-order mark. */
 final class CsvSource implements RecordReader, AutoCloseable {
   private static final String UTF_8_MARK = "efbbbf";
 
   private static final String GZIP_MAGIC = "1f8b";
+
+  /** A data frame, or a skippable frame such as pzstd writes first. */
+  private static final String ZSTANDARD_MAGIC = "28b52ffd|5.2a4d18";
+
   private static final String UTF_16_MARK = "fffe|feff";
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int PREFIX_BYTES = 1 << 10;
@@ -42,8 +46,8 @@ final class CsvSource implements RecordReader, AutoCloseable {
       boolean isStart = range.startOffset() == 0;
       InputStream buffered = new BufferedInputStream(stored, BUFFER_BYTES);
       input =
-          isStart && startsWith(buffered, GZIP_MAGIC)
-              ? new BufferedInputStream(openGzip(buffered))
+          isStart && isCompressed(buffered)
+              ? new BufferedInputStream(openDecompressor(buffered), BUFFER_BYTES)
               : buffered;
       charset = isStart ? consumeByteOrderMark(input, options.charset()) : UTF_8;
       CopyFormat format =
@@ -58,8 +62,7 @@ final class CsvSource implements RecordReader, AutoCloseable {
   /** Returns whether the file is uncompressed UTF-8, so that reading can start at any record. */
   static boolean isSplittable(Path file, FileOptions options) throws IOException {
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
-      return !startsWith(input, GZIP_MAGIC)
-          && consumeByteOrderMark(input, options.charset()).equals(UTF_8);
+      return !isCompressed(input) && consumeByteOrderMark(input, options.charset()).equals(UTF_8);
     }
   }
 
@@ -98,8 +101,16 @@ final class CsvSource implements RecordReader, AutoCloseable {
     }
   }
 
-  /** The JDK's stream takes a damaged member header for the end of the file (JDK-8322256). */
-  private static InputStream openGzip(InputStream input) throws IOException {
+  private static boolean isCompressed(InputStream input) throws IOException {
+    return startsWith(input, GZIP_MAGIC + "|" + ZSTANDARD_MAGIC);
+  }
+
+  /** Returns a stream that throws if {@code input} ends inside a frame or a member. */
+  private static InputStream openDecompressor(InputStream input) throws IOException {
+    if (startsWith(input, ZSTANDARD_MAGIC)) {
+      return new ZstandardInputStream(input);
+    }
+    // The JDK's stream takes a damaged member header for the end of the file (JDK-8322256).
     return GzipCompressorInputStream.builder()
         .setInputStream(input)
         .setDecompressConcatenated(true)

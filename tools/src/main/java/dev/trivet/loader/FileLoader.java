@@ -76,6 +76,18 @@ public final class FileLoader {
     }
   }
 
+  /** Throws if the login fails or the table is missing, before any input is consumed. */
+  static void checkTarget(LoadRequest request) {
+    try (LoadSession session = new LoadSession(request)) {
+      if (!request.createTable() && !session.hasTable()) {
+        throw new TrivetException(
+            SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(request.table()));
+      }
+    } catch (SQLException error) {
+      throw SqlUrl.translateError(error);
+    }
+  }
+
   /** A failed export often leaves a file without rows. */
   private static void checkReplacement(LoadRequest request, long rowCount) {
     if (rowCount == 0 && !request.options().allowEmpty()) {

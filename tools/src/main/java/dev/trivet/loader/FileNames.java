@@ -3,6 +3,7 @@ package dev.trivet.loader;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,8 +28,29 @@ final class FileNames {
 
   private FileNames() {}
 
+  /**
+   * Returns, sorted, those of {@code files} that a load of the directory {@code argument} reads.
+   */
+  static List<Path> selectDataFiles(Path argument, List<Path> files, LoadListener listener) {
+    List<Path> dataFiles = new ArrayList<>();
+    for (Path file : files.stream().filter(path -> !isHidden(path)).sorted().toList()) {
+      if (isBackupOrTemporary(file)) {
+        listener.reportNotice(
+            argument.resolve(file)
+                + ": skipped as a backup or temporary file; to load it, give it as an argument");
+      } else {
+        dataFiles.add(file);
+      }
+    }
+    if (dataFiles.isEmpty()) {
+      throw new TrivetException(SqlState.UNDEFINED_FILE, "the directory has no data file");
+    }
+    rejectCopies(dataFiles);
+    return dataFiles;
+  }
+
   /** Writers such as Spark leave {@code _SUCCESS} and {@code .crc} files beside the data. */
-  static boolean isHidden(Path file) {
+  private static boolean isHidden(Path file) {
     return streamNames(file).anyMatch(name -> name.startsWith(".") || name.startsWith("_"));
   }
 
@@ -41,7 +63,7 @@ final class FileNames {
    * Throws if a name derives from that of a sibling. Neither loading nor skipping is safe: {@code
    * a.csv.1} is a second download of {@code a.csv}, or a rotated log with other rows.
    */
-  static void rejectCopies(List<Path> files) {
+  private static void rejectCopies(List<Path> files) {
     Set<Path> fileSet = new HashSet<>(files);
     for (Path file : files) {
       for (Pattern mark : COPY_MARKS) {

@@ -35,7 +35,7 @@ final class InputFiles {
 
   private static final int PREFIX_BYTES = 64;
   private static final Pattern BINARY_FILE_NAME =
-      Pattern.compile("(?i)\\.(parquet|parq|pq|gz|gzip)$");
+      Pattern.compile("(?i)\\.(parquet|parq|pq|gz|gzip|zst|zstd)$");
 
   private final List<ListedFile> listedFiles;
   private final List<DataFile> files;
@@ -60,7 +60,7 @@ final class InputFiles {
             .toList();
     List<Path> paths = listedFiles.stream().map(ListedFile::path).toList();
     Set<Path> realPaths = new HashSet<>();
-    TableLogGuard tableLogs = new TableLogGuard();
+    TableLogGuard tableLogs = TableLogGuard.createForLocalFiles();
     for (Path path : paths) {
       Path realPath = readFile(path, path::toRealPath);
       if (!request.options().ignoreTableLog()) {

@@ -7,7 +7,6 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,21 +30,7 @@ record ListedFile(Path path, Path argument, Map<String, Object> attributes) {
       }
       return List.of(file);
     }
-    List<Path> dataFiles = new ArrayList<>();
-    for (Path file : listVisibleFiles(argument)) {
-      if (FileNames.isBackupOrTemporary(file)) {
-        listener.reportNotice(
-            argument.resolve(file)
-                + ": skipped as a backup or temporary file; to load it, give it as an argument");
-      } else {
-        dataFiles.add(file);
-      }
-    }
-    if (dataFiles.isEmpty()) {
-      throw new TrivetException(SqlState.UNDEFINED_FILE, "the directory has no data file");
-    }
-    FileNames.rejectCopies(dataFiles);
-    return dataFiles.stream()
+    return FileNames.selectDataFiles(argument, listAllFiles(argument), listener).stream()
         .map(
             file ->
                 InputFiles.readFile(file, () -> readAttributes(argument.resolve(file), argument)))
@@ -75,15 +60,10 @@ record ListedFile(Path path, Path argument, Map<String, Object> attributes) {
     return new ListedFile(path, argument, attributes);
   }
 
-  /** Returns sorted paths that are relative to {@code directory}. */
-  private static List<Path> listVisibleFiles(Path directory) throws IOException {
+  /** Returns paths that are relative to {@code directory}. */
+  private static List<Path> listAllFiles(Path directory) throws IOException {
     try (Stream<Path> entries = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
-      return entries
-          .filter(entry -> !Files.isDirectory(entry))
-          .map(directory::relativize)
-          .filter(file -> !FileNames.isHidden(file))
-          .sorted()
-          .toList();
+      return entries.filter(entry -> !Files.isDirectory(entry)).map(directory::relativize).toList();
     }
   }
 }

@@ -4,7 +4,7 @@ package dev.trivet.loader;
 public interface LoadListener {
   LoadListener NONE = new LoadListener() {};
 
-  /** Reports the total size of the input, before any progress. */
+  /** Begins the download or the reading of input with {@code totalBytes}. */
   default void reportTotal(long totalBytes) {}
 
   /** Reports that {@code sizeBytes} more of the input have been read. */

@@ -39,6 +39,11 @@ public record LoadRequest(
         url, table, paths, null, false, FileOptions.DEFAULT, getDefaultThreadCount());
   }
 
+  LoadRequest withPaths(List<Path> newPaths) {
+    return new LoadRequest(
+        url, table, newPaths, label, createTable, options, threadCount, replaceRows);
+  }
+
   /** Returns one thread per core. A load uses fewer if the heap does not hold their buffers. */
   public static int getDefaultThreadCount() {
     return Runtime.getRuntime().availableProcessors();

@@ -1,0 +1,166 @@
+package dev.trivet.io.external;
+
+import com.github.davidmoten.aws.lw.client.Client;
+import com.github.davidmoten.aws.lw.client.Credentials;
+import com.github.davidmoten.aws.lw.client.HttpMethod;
+import com.github.davidmoten.aws.lw.client.MaxAttemptsExceededException;
+import com.github.davidmoten.aws.lw.client.Request;
+import com.github.davidmoten.aws.lw.client.Response;
+import com.github.davidmoten.aws.lw.client.ServiceException;
+import com.github.davidmoten.aws.lw.client.xml.XmlElement;
+import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Sends requests for the names below a prefix of an S3 bucket, and repeats one after a transient
+ * failure. Thread-safe.
+ */
+final class S3Client {
+  static final int NOT_FOUND = 404;
+  private static final Pattern PATH = Pattern.compile("s3://([\\w.-]+)(?:/+(.*?))?/*");
+
+  private final Client client;
+  private final String bucket;
+  private final String prefix;
+
+  S3Client(StoreLocation location) {
+    Matcher path = PATH.matcher(location.path());
+    Map<String, String> options = location.options();
+    String region = options.getOrDefault(StoreLocation.REGION, "us-east-1");
+    String endpoint =
+        options.getOrDefault(
+            StoreLocation.ENDPOINT, "https://s3.%s.amazonaws.com".formatted(region));
+    checkArgument(
+        path.matches(), "\"%s\" is not of the form s3://bucket/prefix".formatted(location));
+    checkArgument(
+        endpoint.matches("https?://[^/\\s]+/?"),
+        "the S3 endpoint \"%s\" is not of the form https://host:port".formatted(endpoint));
+    String accessKey = options.get(StoreLocation.ACCESS_KEY);
+    String secretKey = options.get(StoreLocation.SECRET_KEY);
+    String token = options.get(StoreLocation.SESSION_TOKEN);
+    checkArgument(
+        accessKey != null && secretKey != null,
+        location + " needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
+    bucket = path.group(1);
+    prefix = path.group(2) == null || path.group(2).isEmpty() ? "" : path.group(2) + "/";
+    client =
+        Client.s3()
+            .region(region)
+            .credentials(
+                token == null
+                    ? Credentials.of(accessKey, secretKey)
+                    : Credentials.of(accessKey, secretKey, token))
+            .baseUrlFactory((_, _) -> endpoint.endsWith("/") ? endpoint : endpoint + "/")
+            .build();
+  }
+
+  Request createRequest(String name, HttpMethod method) {
+    return client
+        .path(bucket, prefix + name)
+        .method(method)
+        .header("Content-Type", "application/octet-stream");
+  }
+
+  <T> T runOperation(String verb, String name, Supplier<T> operation) {
+    try {
+      return operation.get();
+    } catch (ServiceException
+        | MaxAttemptsExceededException
+        | UncheckedIOException
+        | XmlParseException e) {
+      throw new TrivetException(
+          e instanceof ServiceException refusal && refusal.statusCode() == NOT_FOUND
+              ? SqlState.UNDEFINED_FILE
+              : SqlState.IO_ERROR,
+          "could not %s s3://%s/%s: %s"
+              .formatted(
+                  verb,
+                  bucket,
+                  prefix + name,
+                  e.getCause() == null ? e.getMessage() : e.getCause()),
+          e);
+    }
+  }
+
+  /** Returns a listing request for the names that start with {@code namePrefix}. */
+  Request createListRequest(String namePrefix) {
+    return client.path(bucket).query("prefix", prefix + namePrefix);
+  }
+
+  /** Returns the name of an entry in a listing. */
+  String getName(XmlElement entry) {
+    return entry.content("Key").substring(prefix.length());
+  }
+
+  /** Returns the objects whose names start with {@code namePrefix}. */
+  List<S3Object> listObjects(String namePrefix) {
+    return runOperation(
+        "list",
+        namePrefix,
+        () -> {
+          List<S3Object> objects = new ArrayList<>();
+          List<XmlElement> tokens = List.of();
+          do {
+            Request request = createListRequest(namePrefix).query("list-type", "2");
+            tokens.forEach(token -> request.query("continuation-token", token.content()));
+            XmlElement page = request.responseAsXml();
+            for (XmlElement entry : page.childrenWithName("Contents")) {
+              objects.add(
+                  new S3Object(
+                      getName(entry),
+                      Long.parseLong(entry.content("Size")),
+                      entry.content("ETag")));
+            }
+            tokens =
+                page.content("IsTruncated").equals("true")
+                    ? page.childrenWithName("NextContinuationToken")
+                    : List.of();
+          } while (!tokens.isEmpty());
+          return objects;
+        });
+  }
+
+  Optional<S3Object> findObject(String name) {
+    return runOperation(
+        "inspect",
+        name,
+        () -> {
+          Response response = createRequest(name, HttpMethod.HEAD).response();
+          return response.statusCode() == NOT_FOUND
+              ? Optional.empty()
+              : Optional.of(
+                  new S3Object(
+                      name,
+                      Long.parseLong(
+                          requireSuccess(response).firstHeader("Content-Length").orElseThrow()),
+                      response.firstHeader("ETag").orElse("")));
+        });
+  }
+
+  Request createRangeRequest(String name, long offset, int length) {
+    return createRequest(name, HttpMethod.GET)
+        .header("Range", "bytes=" + offset + "-" + (offset + length - 1));
+  }
+
+  static Response requireSuccess(Response response) {
+    if (!response.isOk()) {
+      throw new ServiceException(response.statusCode(), response.contentUtf8());
+    }
+    return response;
+  }
+
+  private static void checkArgument(boolean isValid, String message) {
+    if (!isValid) {
+      throw new TrivetException(SqlState.INVALID_PARAMETER_VALUE, message);
+    }
+  }
+}
