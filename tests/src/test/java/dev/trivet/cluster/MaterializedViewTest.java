@@ -38,7 +38,7 @@ class MaterializedViewTest extends LoadFixture {
           "SELECT sum(total) AS total, count(*) AS n FROM m0",
           "SELECT name, sum(product) AS total FROM m6 GROUP BY name",
           "SELECT fact.k, day, sum(v), count(*) FROM fact JOIN dim ON fact.k = dim.k WHERE v > 2 GROUP BY 1, 2",
-          "SELECT k, stddev(v) AS spread, sum(v / 3) AS thirds, bool_or(v > 9) AS has_large, avg(day::timestamp - timestamp '2025-01-01') AS age FROM fact GROUP BY k",
+          "SELECT k, stddev(v) AS spread, approx_count_distinct(id) AS ids, sum(v / 3) AS thirds, bool_or(v > 9) AS has_large, avg(day::timestamp - timestamp '2025-01-01') AS age FROM fact GROUP BY k",
           "SELECT name, total FROM dim JOIN (SELECT k - 1 AS k, sum(100 / k) AS total FROM fact GROUP BY k) t USING (k)");
 
   /** Each may be derived from the state of one of {@link #QUERIES}. A number replaces "#". */

@@ -24,6 +24,7 @@ final class SqlFileReferenceTest {
       for (SqlFile file : SqlFile.readAll()) {
         SqlFile.execute(
             connection, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; SET TIME ZONE 'UTC'");
+        PostgresServer.defineAggregates(connection);
         List<SqlFile.Entry> actual = new ArrayList<>();
         for (SqlFile.Entry entry : file.entries()) {
           String sql = entry.getSql().replaceAll("(DISTRIBUTED|SORTED) (BY \\(.*?\\)|\\w+)", "");

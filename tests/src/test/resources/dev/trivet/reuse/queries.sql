@@ -29,3 +29,4 @@ SELECT paid::date, extract(hour FROM paid), count(*) FROM baskets GROUP BY 1, 2
 SELECT note, sum(100 / quantity) FROM sales GROUP BY 1
 SELECT store, count(*) FROM baskets b WHERE store = 1 AND (SELECT sum(10 / quantity) FROM sales s WHERE s.basket = b.basket) > 5 GROUP BY 1
 SELECT * FROM revenue
+SELECT product, approx_count_distinct(basket * 10 + line), approx_count_distinct(weight), max(TIME '23:00' + quantity * INTERVAL '20 minutes'), approx_count_distinct(md5(note)::uuid) FROM sales GROUP BY 1

@@ -2,6 +2,7 @@ package dev.trivet.benchmark.differential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.benchmark.Jdbc;
 import dev.trivet.cluster.Directories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,6 +42,24 @@ public final class PostgresServer implements Reference {
     server.initialize();
     Runtime.getRuntime().addShutdownHook(server.shutdownHook);
     return server;
+  }
+
+  /**
+   * Defines the aggregates that PostgreSQL 15 lacks. Its own {@code any_value} hides this one from
+   * version 16. This {@code approx_count_distinct} is exact, as Trivet's is for small counts.
+   */
+  public static void defineAggregates(Connection connection) throws SQLException {
+    Jdbc.execute(
+        connection,
+        """
+        CREATE FUNCTION keep_first(anyelement, anyelement) RETURNS anyelement
+          LANGUAGE sql STRICT AS 'SELECT $1';
+        CREATE AGGREGATE any_value(anyelement) (SFUNC = keep_first, STYPE = anyelement);
+        CREATE FUNCTION count_distinct(anycompatiblearray) RETURNS bigint
+          LANGUAGE sql AS 'SELECT count(DISTINCT element) FROM unnest($1) element';
+        CREATE AGGREGATE approx_count_distinct(anycompatible)
+          (SFUNC = array_append, STYPE = anycompatiblearray, FINALFUNC = count_distinct)
+        """);
   }
 
   @Override

@@ -37,7 +37,7 @@ public final class ScriptTester {
   public Report run() throws IOException {
     try (PostgresServer reference = PostgresServer.start();
         ExecutorService clients = Executors.newFixedThreadPool(options.clientCount())) {
-      defineAnyValue(reference);
+      defineAggregates(reference);
       LongStream.range(
               Math.floorDiv(options.firstSeed(), SCRIPTS_PER_TABLE_SEED),
               Math.ceilDiv(getEndSeed(), SCRIPTS_PER_TABLE_SEED))
@@ -48,16 +48,9 @@ public final class ScriptTester {
     return report.printSummary(output);
   }
 
-  /** PostgreSQL has this aggregate from version 16, where it hides the one defined here. */
-  private static void defineAnyValue(Reference reference) {
+  private static void defineAggregates(Reference reference) {
     try (Connection connection = reference.connect()) {
-      Jdbc.execute(
-          connection,
-          """
-          CREATE FUNCTION keep_first(anyelement, anyelement) RETURNS anyelement
-            LANGUAGE sql STRICT AS 'SELECT $1';
-          CREATE AGGREGATE any_value(anyelement) (SFUNC = keep_first, STYPE = anyelement)
-          """);
+      PostgresServer.defineAggregates(connection);
     } catch (SQLException e) {
       throw SqlUrl.translateError(e);
     }

@@ -48,6 +48,9 @@ public final class Accumulators {
 
   private static Accumulator createStatistic(
       CallInput input, String function, DataType type, DataType resultType) {
+    if (Decomposer.usesSketch(function)) {
+      return new DistinctSketchAccumulator(input, function, type, resultType);
+    }
     if (!Decomposer.hasExactMoments(function, type)) {
       return new FloatMomentsAccumulator(input, function, resultType);
     }

@@ -48,7 +48,17 @@ public final class AggregateFunctions {
   private static final Set<String> ORDERED_SETS =
       Set.of("percentile_cont", "percentile_disc", "mode");
   private static final Set<String> GENERAL =
-      Set.of("count", "sum", "avg", "min", "max", "any_value", "bool_and", "bool_or", "string_agg");
+      Set.of(
+          "count",
+          "approx_count_distinct",
+          "sum",
+          "avg",
+          "min",
+          "max",
+          "any_value",
+          "bool_and",
+          "bool_or",
+          "string_agg");
   private static final Map<String, String> ALIASES =
       Map.of("every", "bool_and", "stddev", "stddev_samp", "variance", "var_samp");
 
@@ -118,7 +128,7 @@ public final class AggregateFunctions {
     DataType type = Signature.resolveUnknown(givenType);
     DataType resultType =
         switch (function) {
-          case "count" -> BIGINT;
+          case "count", "approx_count_distinct" -> BIGINT;
           case "sum" -> findSumType(type);
           case "avg" -> type.equals(INTERVAL) ? INTERVAL : findStatisticType(type);
           case "min", "max" ->

@@ -17,14 +17,15 @@ import java.util.List;
 /**
  * Builds the {@link Decomposition} of one call.
  *
- * <p>Statistical functions exchange their moments as an opaque TEXT value, through internal
- * functions named {@code FUNCTION:FORM:STEP}. The form is {@code exact} or {@code float}. Step
- * {@code partial} turns rows into moments, {@code merge} combines moments, and {@code final} turns
- * moments into the result.
+ * <p>Statistical functions exchange their state, moments or a sketch, as an opaque TEXT value,
+ * through internal functions named {@code FUNCTION:FORM:STEP}. The form is {@code exact}, {@code
+ * float} or {@code sketch}. Step {@code partial} turns rows into a state, {@code merge} combines
+ * states, and {@code final} turns states into the result.
  */
 final class Decomposer {
   private static final String EXACT_FORM = ":exact:";
   private static final String FLOAT_FORM = ":float:";
+  private static final String SKETCH_FORM = ":sketch:";
   private static final String PARTIAL_STEP = "partial";
   private static final String MERGE_STEP = "merge";
   private static final String FINAL_STEP = "final";
@@ -47,18 +48,22 @@ final class Decomposer {
     return separator < 0 ? function : function.substring(0, separator);
   }
 
-  /** Returns whether the argument of {@code function} is encoded moments. */
-  static boolean readsMoments(String function) {
+  /** Returns whether the argument of {@code function} is an encoded state. */
+  static boolean readsState(String function) {
     return function.endsWith(":" + MERGE_STEP) || function.endsWith(":" + FINAL_STEP);
   }
 
-  /** Returns whether the result of {@code function} is encoded moments. */
-  static boolean writesMoments(String function) {
+  /** Returns whether the result of {@code function} is an encoded state. */
+  static boolean writesState(String function) {
     return function.endsWith(":" + PARTIAL_STEP) || function.endsWith(":" + MERGE_STEP);
   }
 
+  static boolean usesSketch(String function) {
+    return getBaseFunction(function).equals("approx_count_distinct");
+  }
+
   static boolean hasExactMoments(String function, DataType argumentType) {
-    return readsMoments(function) ? function.contains(EXACT_FORM) : !argumentType.isFloatingPoint();
+    return readsState(function) ? function.contains(EXACT_FORM) : !argumentType.isFloatingPoint();
   }
 
   Decomposition decompose() {
@@ -91,13 +96,19 @@ final class Decomposer {
   }
 
   private Expression decomposeStatistic(String function, DataType type) {
-    boolean isExact = hasExactMoments(function, call.arguments().getFirst().type());
-    String prefix = getBaseFunction(function) + (isExact ? EXACT_FORM : FLOAT_FORM);
+    String prefix = getBaseFunction(function) + getForm(function);
     return addSteps(
-        prefix + (readsMoments(function) ? MERGE_STEP : PARTIAL_STEP),
+        prefix + (readsState(function) ? MERGE_STEP : PARTIAL_STEP),
         DataType.TEXT,
-        prefix + (writesMoments(function) ? MERGE_STEP : FINAL_STEP),
+        prefix + (writesState(function) ? MERGE_STEP : FINAL_STEP),
         type);
+  }
+
+  private String getForm(String function) {
+    if (usesSketch(function)) {
+      return SKETCH_FORM;
+    }
+    return hasExactMoments(function, call.arguments().getFirst().type()) ? EXACT_FORM : FLOAT_FORM;
   }
 
   private Column addSteps(

@@ -43,18 +43,18 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
   static final class MomentReducer implements Reducer<ExactMoments> {
     private final String function;
     private final DataType type;
-    private final boolean readsMoments;
+    private final boolean readsState;
 
     MomentReducer(String function, DataType type) {
       this.function = function;
       this.type = type;
-      readsMoments = Decomposer.readsMoments(function);
+      readsState = Decomposer.readsState(function);
     }
 
     @Override
     public ExactMoments read(CallInput input, Batch batch, int row) {
       Vector argument = input.getArgument(batch, 0);
-      if (readsMoments) {
+      if (readsState) {
         String[] parts =
             new String(((ByteStringVector) argument).copyValue(row), StandardCharsets.US_ASCII)
                 .split(" ", 3);
@@ -75,7 +75,7 @@ record ExactMoments(long count, BigDecimal sum, BigDecimal squareSum) {
 
     @Override
     public void write(ExactMoments state, VectorBuilder results) {
-      if (Decomposer.writesMoments(function)) {
+      if (Decomposer.writesState(function)) {
         String text = state.count + " " + state.sum + " " + state.squareSum;
         ((BytesVectorBuilder) results).append(text.getBytes(StandardCharsets.US_ASCII));
         return;

@@ -16,7 +16,7 @@ import java.util.Arrays;
 /** Any step (see {@link Decomposer}) of a statistic whose original arguments are doubles. */
 final class FloatMomentsAccumulator extends Accumulator {
   private final String function;
-  private final boolean readsMoments;
+  private final boolean readsState;
   private final int lastArgument;
   private final VectorBuilder results;
 
@@ -26,7 +26,7 @@ final class FloatMomentsAccumulator extends Accumulator {
   FloatMomentsAccumulator(CallInput input, String step, DataType resultType) {
     super(input);
     function = Decomposer.getBaseFunction(step);
-    readsMoments = Decomposer.readsMoments(step);
+    readsState = Decomposer.readsState(step);
     lastArgument = AggregateFunctions.REGRESSIONS.contains(function) ? 1 : 0;
     results = VectorBuilder.create(resultType);
   }
@@ -38,7 +38,7 @@ final class FloatMomentsAccumulator extends Accumulator {
 
   @Override
   public void add(Batch batch, int[] groups) {
-    if (readsMoments) {
+    if (readsState) {
       super.add(batch, groups);
       return;
     }
@@ -57,7 +57,7 @@ final class FloatMomentsAccumulator extends Accumulator {
 
   @Override
   void accumulate(int group, Batch batch, int row) {
-    if (readsMoments) {
+    if (readsState) {
       double[] fields = new double[FIELD_COUNT];
       ByteBuffer.wrap(((ByteStringVector) input.getArgument(batch, 0)).copyValue(row))
           .asDoubleBuffer()

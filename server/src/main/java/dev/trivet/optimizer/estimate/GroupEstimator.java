@@ -36,7 +36,7 @@ final class GroupEstimator {
     for (AggregateCall call : aggregate.calls()) {
       switch (call.function()) {
         // n different counts need at least n * n / 2 rows.
-        case "count" ->
+        case "count", "approx_count_distinct" ->
             columns.put(
                 call.output(), ColumnEstimate.ofDistinctCount(Math.sqrt(2 * input.rowCount())));
         case "min", "max", "any_value" ->

@@ -6,6 +6,7 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Constant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Constructs expressions whose operands already have the right types. */
@@ -51,7 +52,7 @@ public final class Conditions {
 
   /** Returns an aggregate's value after an outer join, where no match stands for no input rows. */
   static Expression fillEmptyGroup(AggregateCall call, Expression value) {
-    return call.function().equals("count") || call.function().equals("regr_count")
+    return Set.of("count", "approx_count_distinct", "regr_count").contains(call.function())
         ? new Expression.Coalesce(List.of(value, Constant.ofLong(DataType.BIGINT, 0)))
         : value;
   }

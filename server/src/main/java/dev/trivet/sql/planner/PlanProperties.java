@@ -193,7 +193,7 @@ public final class PlanProperties {
 
   private static boolean dependsOnRowOrder(AggregateCall call) {
     return switch (call.function()) {
-      case "count", "regr_count", "bool_and", "bool_or" -> false;
+      case "count", "approx_count_distinct", "regr_count", "bool_and", "bool_or" -> false;
       case "sum", "avg" -> call.output().type().isFloatingPoint();
       case "min", "max" -> !call.output().type().isCanonical();
       default -> true;
