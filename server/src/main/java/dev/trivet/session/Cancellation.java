@@ -59,8 +59,8 @@ final class Cancellation {
             ? null
             : timer.schedule(
                 () -> interruptRun(run, Reason.TIMEOUT),
-                timeout.minus(usedTime).toMillis(),
-                TimeUnit.MILLISECONDS);
+                timeout.minus(usedTime).toNanos(),
+                TimeUnit.NANOSECONDS);
     try {
       new HeapAccount(error -> failRun(run, error)).runTask(action);
     } catch (RuntimeException failure) {
