@@ -153,6 +153,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [The client protocol: threads, cancellation and the PostgreSQL catalog](client-protocol.md)
 - [Loading files: in parallel, and without guessing](file-loader.md)
 - [Load speed on large workers](load-speed.md)
+- [Loading from S3, and exporting Parquet](files-in-and-out.md)
 - [Making a straggler plain among 240 workers](web-page.md)
 
 ## Checks

@@ -25,6 +25,7 @@ class LayeringTest {
           "storage",
           "exchange",
           "execution",
+          "export",
           "node",
           "worker",
           "catalog",

@@ -5,6 +5,8 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.ErrorDetail;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.pipeline.TopThreshold;
+import dev.trivet.export.ExportTarget;
+import dev.trivet.export.ExportedFiles;
 import dev.trivet.io.message.Deduplicator;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
@@ -195,6 +197,20 @@ public final class QueryMessages {
       int[] columnIndexes,
       LoadTarget target)
       implements Request<LoadedRows> {}
+
+  /**
+   * Like {@link LoadOutput}, but uploads the rows as files, on at most {@code maxLaneCount} lanes.
+   */
+  @MessageId("query.export_output")
+  public record ExportOutput(
+      long queryId,
+      long attemptId,
+      int task,
+      List<DataType> types,
+      int[] columnIndexes,
+      ExportTarget target,
+      int maxLaneCount)
+      implements Request<ExportedFiles> {}
 
   /** What writers sent to a load, with the rows' {@link dev.trivet.columnar.MultisetHash}. */
   public record LoadedRows(WriteSummary summary, long hashSum) {

@@ -22,6 +22,7 @@ import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.AbortAttempt;
 import dev.trivet.node.QueryMessages.DemoteQuery;
 import dev.trivet.node.QueryMessages.EndQuery;
+import dev.trivet.node.QueryMessages.ExportOutput;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.GetProgress;
@@ -99,6 +100,9 @@ public final class FragmentService implements AutoCloseable {
     transport.register(
         LoadOutput.class,
         request -> new OutputLoader(this, request).loadRows(queries.get(request.queryId())));
+    transport.register(
+        ExportOutput.class,
+        request -> new OutputExporter(this, request).uploadRows(queries.get(request.queryId())));
     transport.registerWithPayload(MirrorBlock.class, this::mirrorBlock);
     transport.registerWithPayload(MirrorResultChunk.class, this::mirrorResultChunk);
     transport.registerWithPayload(AbortAttempt.class, this::abortAttempt);

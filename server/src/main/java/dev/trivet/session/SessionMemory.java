@@ -46,7 +46,7 @@ public final class SessionMemory implements AutoCloseable {
   }
 
   /** Returns how much more may be reserved for speed alone: up to half of the pool. */
-  long getSpareBytes() {
+  public long getSpareBytes() {
     synchronized (pool) {
       return Math.max(0, pool.sharedBytes / 2 - pool.usedBytes);
     }

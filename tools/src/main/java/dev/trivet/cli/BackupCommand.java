@@ -15,7 +15,7 @@ import picocli.CommandLine.Mixin;
         "%nExample:%n  trivet backup --url postgresql://admin@host:5432/trivet /mnt/backups/trivet")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class BackupCommand implements Runnable {
-  @Mixin private BackupOptions options;
+  @Mixin private StoreOptions options;
 
   @Override
   public void run() {

@@ -17,7 +17,7 @@ import picocli.CommandLine.Option;
         "%nExample:%n  trivet restore --url postgresql://admin@host:5432/trivet /mnt/backups/trivet")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class RestoreCommand implements Runnable {
-  @Mixin private BackupOptions options;
+  @Mixin private StoreOptions options;
 
   @Option(
       names = "--table",

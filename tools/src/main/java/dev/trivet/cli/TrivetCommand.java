@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       ClusterCommand.class,
       LoadCommand.class,
+      ExportCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       NodeCommand.CoordinatorCommand.class,

@@ -2,6 +2,7 @@ package dev.trivet.loader;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.export.ExportTarget;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,6 +33,7 @@ final class FileNames {
    * Returns, sorted, those of {@code files} that a load of the directory {@code argument} reads.
    */
   static List<Path> selectDataFiles(Path argument, List<Path> files, LoadListener listener) {
+    files.forEach(FileNames::rejectExportMarker);
     List<Path> dataFiles = new ArrayList<>();
     for (Path file : files.stream().filter(path -> !isHidden(path)).sorted().toList()) {
       if (isBackupOrTemporary(file)) {
@@ -47,6 +49,14 @@ final class FileNames {
     }
     rejectCopies(dataFiles);
     return dataFiles;
+  }
+
+  private static void rejectExportMarker(Path file) {
+    if (String.valueOf(file.getFileName()).startsWith(ExportTarget.MARKER_PREFIX)) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s marks a running or interrupted export, so files may be missing".formatted(file));
+    }
   }
 
   /** Writers such as Spark leave {@code _SUCCESS} and {@code .crc} files beside the data. */

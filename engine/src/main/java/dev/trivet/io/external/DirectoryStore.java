@@ -6,6 +6,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -13,12 +14,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.stream.Stream;
 
-/** Objects as files below {@code root}, which only their owner can read. */
+/**
+ * Objects as files below {@code root}, which only their owner can read, unless they were uploads.
+ */
 record DirectoryStore(Path root) implements ObjectStore {
   private static final String TEMPORARY_SUFFIX = ".tmp";
   private static final int BUFFER_BYTES = 256 << 10;
@@ -57,6 +62,47 @@ record DirectoryStore(Path root) implements ObjectStore {
     return BUFFER_BYTES;
   }
 
+  /** The file is readable by all, so that the directory alone decides who has access. */
+  @Override
+  public ObjectUpload beginUpload(String name) {
+    String uploadId = "." + name + "." + UUID.randomUUID() + TEMPORARY_SUFFIX;
+    return new FileUpload(
+        new ObjectUpload.Receipt(name, uploadId, List.of()),
+        runOperation(
+            "write",
+            uploadId,
+            path ->
+                FileChannel.open(
+                    Files.setPosixFilePermissions(
+                        Files.createFile(path), PosixFilePermissions.fromString("rw-r--r--")),
+                    StandardOpenOption.WRITE)));
+  }
+
+  @Override
+  public long getUploadBufferBytes() {
+    return 0;
+  }
+
+  @Override
+  public void publishUpload(ObjectUpload.Receipt receipt) {
+    var _ =
+        runOperation(
+            "write",
+            receipt.name(),
+            path -> {
+              Files.move(root.resolve(receipt.uploadId()), path, StandardCopyOption.ATOMIC_MOVE);
+              syncDirectory(root);
+              return path;
+            });
+  }
+
+  @Override
+  public void discardUploads(String namePrefix) {
+    listFiles("").stream()
+        .filter(name -> name.startsWith("." + namePrefix) && name.endsWith(TEMPORARY_SUFFIX))
+        .forEach(this::deleteObject);
+  }
+
   @Override
   public byte[] readRange(String name, long offset, int length) {
     return runOperation(
@@ -79,23 +125,26 @@ record DirectoryStore(Path root) implements ObjectStore {
 
   @Override
   public List<String> listObjects(String directory) {
-    return runOperation(
-        "list",
-        directory,
-        path -> {
-          try (Stream<Path> paths = Files.notExists(path) ? Stream.empty() : Files.list(path)) {
-            return paths
-                .map(file -> file.getFileName().toString())
-                .filter(name -> !name.endsWith(TEMPORARY_SUFFIX))
-                .sorted()
-                .toList();
-          }
-        });
+    return listFiles(directory).stream()
+        .filter(name -> !name.endsWith(TEMPORARY_SUFFIX))
+        .sorted()
+        .toList();
   }
 
   @Override
   public void deleteObject(String name) {
     var _ = runOperation("delete", name, Files::deleteIfExists);
+  }
+
+  private List<String> listFiles(String directory) {
+    return runOperation(
+        "list",
+        directory,
+        path -> {
+          try (Stream<Path> paths = Files.notExists(path) ? Stream.empty() : Files.list(path)) {
+            return paths.map(file -> file.getFileName().toString()).toList();
+          }
+        });
   }
 
   /** Also syncs the directories of the store that exist, because their creator may have failed. */
@@ -122,6 +171,50 @@ record DirectoryStore(Path root) implements ObjectStore {
           e instanceof NoSuchFileException ? SqlState.UNDEFINED_FILE : SqlState.IO_ERROR,
           "could not %s %s: %s".formatted(verb, root.resolve(name), e),
           e);
+    }
+  }
+
+  private final class FileUpload implements ObjectUpload {
+    private final Receipt receipt;
+    private final FileChannel channel;
+
+    FileUpload(Receipt receipt, FileChannel channel) {
+      this.receipt = receipt;
+      this.channel = channel;
+    }
+
+    @Override
+    public void appendBytes(ByteBuffer content) {
+      while (content.hasRemaining()) {
+        // The JDK keeps a native buffer of the largest write for each thread.
+        ByteBuffer chunk = content.slice().limit(Math.min(BUFFER_BYTES, content.remaining()));
+        content.position(
+            content.position() + runOperation("write", receipt.name(), _ -> channel.write(chunk)));
+      }
+    }
+
+    @Override
+    public Receipt finishUpload() {
+      return runOperation(
+          "write",
+          receipt.name(),
+          _ -> {
+            channel.force(true);
+            channel.close();
+            return receipt;
+          });
+    }
+
+    @Override
+    public void abortUpload() {
+      var _ =
+          runOperation(
+              "delete",
+              receipt.uploadId(),
+              path -> {
+                channel.close();
+                return Files.deleteIfExists(path);
+              });
     }
   }
 }

@@ -9,8 +9,11 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** Objects below a prefix of an S3 bucket. */
 final class S3Store implements ObjectStore {
@@ -19,6 +22,7 @@ final class S3Store implements ObjectStore {
   private static final int MIN_PART_BYTES = 5 << 20;
 
   private static final int MAX_PART_COUNT = 10_000;
+  private static final int COPY_BYTES = 64 << 10;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Client client;
@@ -40,6 +44,68 @@ final class S3Store implements ObjectStore {
                         .requestBody(readPart(content, length))
                         .responseAsBytes()
                     : uploadParts(name, length, content));
+  }
+
+  @Override
+  public ObjectUpload beginUpload(String name) {
+    return new S3Upload(client, name, MIN_PART_BYTES);
+  }
+
+  @Override
+  public long getUploadBufferBytes() {
+    return getWriteBufferBytes(MIN_PART_BYTES);
+  }
+
+  @Override
+  public void publishUpload(ObjectUpload.Receipt receipt) {
+    Xml parts = Xml.create("CompleteMultipartUpload");
+    for (int index = 0; index < receipt.partTags().size(); index++) {
+      parts
+          .element("Part")
+          .element("PartNumber")
+          .content(Integer.toString(index + 1))
+          .up()
+          .element("ETag")
+          .content(receipt.partTags().get(index));
+    }
+    var _ =
+        client.runOperation(
+            "write",
+            receipt.name(),
+            () -> {
+              XmlElement result =
+                  client
+                      .createRequest(receipt.name(), HttpMethod.POST)
+                      .query("uploadId", receipt.uploadId())
+                      .requestBody(parts.toString())
+                      .responseAsXml();
+              // S3 reports a failure of this request in the body of a successful response.
+              if (result.name().equals("Error")) {
+                throw new ServiceException(200, result.toString());
+              }
+              return result;
+            });
+  }
+
+  /** Each listing starts from the beginning, because the uploads of the previous one are gone. */
+  @Override
+  public void discardUploads(String namePrefix) {
+    Set<String> abortedIds = new HashSet<>();
+    for (int previousCount = -1; abortedIds.size() > previousCount; ) {
+      previousCount = abortedIds.size();
+      XmlElement page =
+          client.runOperation(
+              "list the uploads of",
+              namePrefix,
+              () -> client.createListRequest(namePrefix).query("uploads").responseAsXml());
+      for (XmlElement upload : page.childrenWithName("Upload")) {
+        String name = client.getName(upload);
+        String uploadId = upload.content("UploadId");
+        if (!name.contains("/") && abortedIds.add(uploadId)) {
+          S3Upload.abortUpload(client, name, uploadId);
+        }
+      }
+    }
   }
 
   /** The HTTP client copies a request's body. */
@@ -70,9 +136,10 @@ final class S3Store implements ObjectStore {
 
   @Override
   public List<String> listObjects(String directory) {
-    String namePrefix = directory + "/";
+    String namePrefix = directory.isEmpty() ? "" : directory + "/";
     return client.listObjects(namePrefix).stream()
         .map(object -> object.name().substring(namePrefix.length()))
+        .filter(name -> !name.isEmpty())
         .sorted()
         .toList();
   }
@@ -84,46 +151,18 @@ final class S3Store implements ObjectStore {
             "delete", name, () -> client.createRequest(name, HttpMethod.DELETE).responseAsBytes());
   }
 
-  private XmlElement uploadParts(String name, long length, InputStream content) {
-    String uploadId =
-        client
-            .createRequest(name, HttpMethod.POST)
-            .query("uploads")
-            .responseAsXml()
-            .content("UploadId");
+  private ObjectUpload.Receipt uploadParts(String name, long length, InputStream content) {
+    S3Upload upload = new S3Upload(client, name, Math.toIntExact(getPartBytes(length)));
     try {
-      Xml parts = Xml.create("CompleteMultipartUpload");
-      long partBytes = getPartBytes(length);
-      for (long offset = 0; offset < length; offset += partBytes) {
-        String number = Long.toString(offset / partBytes + 1);
-        Response response =
-            client
-                .createRequest(name, HttpMethod.PUT)
-                .query("partNumber", number)
-                .query("uploadId", uploadId)
-                .requestBody(readPart(content, Math.min(partBytes, length - offset)))
-                .response();
-        parts
-            .element("Part")
-            .element("PartNumber")
-            .content(number)
-            .up()
-            .element("ETag")
-            .content(S3Client.requireSuccess(response).firstHeader("ETag").orElseThrow());
+      for (long offset = 0; offset < length; offset += COPY_BYTES) {
+        upload.appendBytes(
+            ByteBuffer.wrap(readPart(content, Math.min(COPY_BYTES, length - offset))));
       }
-      XmlElement result =
-          client
-              .createRequest(name, HttpMethod.POST)
-              .query("uploadId", uploadId)
-              .requestBody(parts.toString())
-              .responseAsXml();
-      // S3 reports a failure of this request in the body of a successful response.
-      if (result.name().equals("Error")) {
-        throw new ServiceException(200, result.toString());
-      }
-      return result;
+      ObjectUpload.Receipt receipt = upload.finishUpload();
+      publishUpload(receipt);
+      return receipt;
     } catch (RuntimeException e) {
-      var _ = client.createRequest(name, HttpMethod.DELETE).query("uploadId", uploadId).response();
+      upload.abortUpload();
       throw e;
     }
   }

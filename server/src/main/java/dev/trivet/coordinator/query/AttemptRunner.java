@@ -6,9 +6,12 @@ import dev.trivet.columnar.ErrorDetail;
 import dev.trivet.columnar.Retry;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.export.ExportTarget;
+import dev.trivet.export.ExportedFiles;
 import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.Completed;
+import dev.trivet.node.QueryMessages.ExportOutput;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
 import dev.trivet.node.QueryMessages.LoadOutput;
@@ -25,6 +28,7 @@ import dev.trivet.plan.QueryStatistics.RangeStatistics;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.write.LoadTarget;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -40,6 +44,9 @@ final class AttemptRunner {
 
   /** With fewer rows from each task for each bucket, one writer sends far fewer messages. */
   private static final int MIN_PARALLEL_LOAD_BATCH_ROW_COUNT = 32;
+
+  /** A further writer for fewer rows would only make the files small. */
+  private static final int EXPORT_ROWS_PER_WRITER = 100_000;
 
   private final QueryRunner runner;
   private final RunFragment request;
@@ -131,26 +138,62 @@ final class AttemptRunner {
   }
 
   /**
-   * Has the workers send a large result to {@code load}, and fetches any other into {@code spool}.
+   * Has the workers send a large result to {@code target}, and fetches any other into {@code
+   * spool}.
    */
   void deliverResult(
-      StoredOutput output, QueryPlan plan, @Nullable ResultLoad load, ResultSpool spool) {
+      StoredOutput output, QueryPlan plan, @Nullable ResultTarget target, ResultSpool spool) {
     long rowCount = reports.getOutputRowCount();
     long batchCount = (long) output.nodeIds().size() * request.layout().scanTasks().length;
-    if (load != null
-        && plan.offset() == 0
-        && plan.limit() == Sort.NO_LIMIT
+    boolean hasAllRows = plan.offset() == 0 && plan.limit() == Sort.NO_LIMIT;
+    if (target instanceof ResultLoad load
+        && hasAllRows
         && rowCount >= MIN_PARALLEL_LOAD_BATCH_ROW_COUNT * batchCount) {
       load.completeWrite(loadResult(output, plan.resultColumns(), load.beginWrite()));
+    } else if (target instanceof ResultExport export
+        && hasAllRows
+        && plan.resultOrder().isEmpty()
+        && rowCount >= EXPORT_ROWS_PER_WRITER) {
+      export.completeWrite(exportResult(output, plan.resultColumns(), export.getTarget()));
     } else {
-      if (load != null) {
-        load.discardWrite();
+      if (target != null) {
+        target.discardWrite();
       }
       new ResultFetcher(
               runner.transport, request, plan, output, firstBlocks, spool.getFetchAccount())
           .fetchRows(rowCount, spool);
       spool.flushBlocks();
     }
+  }
+
+  private ExportedFiles exportResult(
+      StoredOutput output, List<Column> resultColumns, ExportTarget target) {
+    List<Column> columns = request.fragment().root().outputs();
+    double rowsPerBlock =
+        (double) reports.getOutputRowCount() / Arrays.stream(output.blockCounts()).sum();
+    List<CompletableFuture<ExportedFiles>> calls = new ArrayList<>();
+    for (int task = 0; task < output.nodeIds().size(); task++) {
+      String nodeId = output.nodeIds().get(task);
+      ExportOutput call =
+          new ExportOutput(
+              request.queryId(),
+              output.attemptId(),
+              task,
+              Column.getTypes(columns),
+              Column.findIndexes(resultColumns, columns),
+              target,
+              (int)
+                  Math.max(1, output.blockCounts()[task] * rowsPerBlock / EXPORT_ROWS_PER_WRITER));
+      calls.add(
+          runner
+              .transport
+              .call(nodeId, call)
+              .exceptionally(
+                  cause -> {
+                    throw attribute(nodeId, TrivetException.from(cause));
+                  }));
+    }
+    return ExportedFiles.mergeAll(Futures.awaitAll(calls));
   }
 
   private LoadedRows loadResult(

@@ -249,7 +249,7 @@ final class PlanExecution {
     }
     StoredOutput output = attempt.collectOutput();
     if (isLast(fragment)) {
-      attempt.deliverResult(output, optimized.plan(), request.load(), spool);
+      attempt.deliverResult(output, optimized.plan(), request.target(), spool);
     } else {
       releasedAttemptIds.clear();
       scheduler.commit(fragment, new CommittedOutput(output, call.mirrorNodeIds()));
@@ -274,7 +274,7 @@ final class PlanExecution {
         isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
         isLast
-            && request.load() == null
+            && request.target() == null
             && ResultFetcher.favorsCompression(
                 optimized.plan(), resources.workers(), options.exchangeCompression()),
         List.copyOf(releasedAttemptIds),

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A query to run. The caller keeps {@code snapshot} open until the run returns.
  *
  * @param progress updated during the run, for {@code system.queries}
- * @param load where the rows are to be stored, or null if they go to the client
+ * @param target where the rows are to be stored, or null if they go to the client
  */
 public record QueryRequest(
     BoundQuery query,
@@ -18,16 +18,16 @@ public record QueryRequest(
     PlannerSettings settings,
     ExecutionOptions options,
     QueryProgress progress,
-    @Nullable ResultLoad load) {
+    @Nullable ResultTarget target) {
   public QueryRequest withSnapshot(CatalogSnapshot newSnapshot) {
-    return new QueryRequest(query, newSnapshot, settings, options, progress, load);
+    return new QueryRequest(query, newSnapshot, settings, options, progress, target);
   }
 
   public QueryRequest withSettings(PlannerSettings newSettings) {
-    return new QueryRequest(query, snapshot, newSettings, options, progress, load);
+    return new QueryRequest(query, snapshot, newSettings, options, progress, target);
   }
 
   public QueryRequest withQuery(BoundQuery newQuery, QueryProgress newProgress) {
-    return new QueryRequest(newQuery, snapshot, settings, options, newProgress, load);
+    return new QueryRequest(newQuery, snapshot, settings, options, newProgress, target);
   }
 }

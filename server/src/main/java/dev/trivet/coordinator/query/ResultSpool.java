@@ -52,14 +52,16 @@ final class ResultSpool implements AutoCloseable {
     this.fetchAccount = fetchAccount;
     this.plan = plan;
     maxBytes =
-        request.load() == null ? request.options().limits().maxResultBytes() : UserLimits.UNLIMITED;
+        request.target() == null
+            ? request.options().limits().maxResultBytes()
+            : UserLimits.UNLIMITED;
     fragmentColumns = plan.fragments().getLast().root().outputs();
     resultIndexes = Column.findIndexes(plan.resultColumns(), fragmentColumns);
     store =
         new ParityBlockStore(
             runner.space, runner.memoryPool.createGrant(RESIDENT_BYTES), new IoAccount());
-    // A load is atomic, so an unreadable spool cannot leave a part of it.
-    mirror = request.load() == null ? new ResultMirror(runner) : null;
+    // An unreadable spool cannot leave a part of a load or an export.
+    mirror = request.target() == null ? new ResultMirror(runner) : null;
   }
 
   /** Returns the sink for all rows, which applies the result's offset and limit. */

@@ -36,7 +36,7 @@ record BackupHandler(Statement.Call call) implements StatementHandler {
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
 
-    StoreLocation location = StoreArguments.bindArguments(call, context, false).location();
+    StoreLocation location = StoreArguments.bindArguments(call, context, null).location();
     Services services = context.getSession().getServices();
     record.publishRedacted();
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {

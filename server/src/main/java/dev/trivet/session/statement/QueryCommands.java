@@ -4,7 +4,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
-import dev.trivet.coordinator.query.ResultLoad;
+import dev.trivet.coordinator.query.ResultTarget;
 import dev.trivet.node.ExecutionOptions;
 import dev.trivet.reuse.CachedQuery;
 import dev.trivet.reuse.QueryEnvironment;
@@ -85,10 +85,10 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   }
 
   /** Runs a query to its end. No error of the query can follow the result's first row. */
-  QueryResult runQuery(BoundQuery query, @Nullable ResultLoad load) {
+  QueryResult runQuery(BoundQuery query, @Nullable ResultTarget target) {
     record.publish();
     recordReads(query);
-    QueryResult result = runWithGuardedRetry(query, load);
+    QueryResult result = runWithGuardedRetry(query, target);
     record.setRowCount(result.getRowCount());
     return result;
   }
@@ -97,8 +97,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
    * Runs a query that serves the statement or its commit, and that {@code system.queries} omits.
    */
   static QueryResult runInternalQuery(
-      StatementContext context, BoundQuery query, @Nullable ResultLoad load) {
-    return runRequest(context, createRequest(context, query, load, new QueryProgress()));
+      StatementContext context, BoundQuery query, @Nullable ResultTarget target) {
+    return runRequest(context, createRequest(context, query, target, new QueryProgress()));
   }
 
   static QueryResult runRequest(StatementContext context, QueryRequest request) {
@@ -107,27 +107,27 @@ record QueryCommands(StatementContext context, QueryRecord record) {
   }
 
   /** After an error that a value caused, runs the plan that evaluates no unneeded row, if any. */
-  private QueryResult runWithGuardedRetry(BoundQuery query, @Nullable ResultLoad load) {
+  private QueryResult runWithGuardedRetry(BoundQuery query, @Nullable ResultTarget target) {
     try {
-      return runRequest(context, createRequest(query, load));
+      return runRequest(context, createRequest(query, target));
     } catch (TrivetException error) {
       if (query.guardedQuery() == null) {
         throw error;
       }
       return query
           .guardedQuery()
-          .runAfterError(error, guarded -> runRequest(context, createRequest(guarded, load)));
+          .runAfterError(error, guarded -> runRequest(context, createRequest(guarded, target)));
     }
   }
 
-  private QueryRequest createRequest(BoundQuery query, @Nullable ResultLoad load) {
-    return createRequest(context, query, load, record.getProgress());
+  private QueryRequest createRequest(BoundQuery query, @Nullable ResultTarget target) {
+    return createRequest(context, query, target, record.getProgress());
   }
 
   static QueryRequest createRequest(
       StatementContext context,
       BoundQuery query,
-      @Nullable ResultLoad load,
+      @Nullable ResultTarget target,
       QueryProgress progress) {
     Settings settings = context.getSession().settings();
     return new QueryRequest(
@@ -147,6 +147,6 @@ record QueryCommands(StatementContext context, QueryRecord record) {
             settings.getPlannerSettings().getRuntimeChoices(),
             RoleLimits.createLimits(context.getSession().login().userId(), settings)),
         progress,
-        load);
+        target);
   }
 }

@@ -45,7 +45,7 @@ record RestoreHandler(Statement.Call call) implements StatementHandler {
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
 
-    StoreArguments arguments = StoreArguments.bindArguments(call, context, true);
+    StoreArguments arguments = StoreArguments.bindArguments(call, context, "table");
     Transaction transaction = context.beginWrite(call.procedure().toString());
     record.publishRedacted();
     BackupManifest backup = new ManifestStore(arguments.location()).readNewestManifest();
@@ -56,7 +56,7 @@ record RestoreHandler(Statement.Call call) implements StatementHandler {
             context.getAccess().getRole().id(),
             transaction::reserveTableId);
     List<Table> tables =
-        arguments.tableNames().stream().map(name -> findTable(backup, name)).distinct().toList();
+        arguments.values().stream().map(name -> findTable(backup, name)).distinct().toList();
     if (tables.isEmpty()) {
       tables = List.copyOf(backup.tables().values());
       plan.addDatabase();

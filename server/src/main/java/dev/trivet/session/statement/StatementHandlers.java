@@ -104,6 +104,9 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
     if (RestoreHandler.isCalledBy(call)) {
       return new RestoreHandler(call);
     }
+    if (ExportHandler.isCalledBy(call)) {
+      return new ExportHandler(call);
+    }
     if (CancelProcedure.isCalledBy(call)) {
       return new CancelProcedure(call);
     }

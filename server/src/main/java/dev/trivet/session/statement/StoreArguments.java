@@ -9,22 +9,25 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The arguments of a procedure: a location, and then texts of the form {@code name=value}. */
-record StoreArguments(StoreLocation location, List<String> tableNames) {
-  private static final String TABLE_OPTION = "table";
-
+/**
+ * The arguments of a procedure: a location, and then texts of the form {@code name=value}.
+ *
+ * @param values those of the procedure's own option, which may be repeated
+ */
+record StoreArguments(StoreLocation location, List<String> values) {
   /** Needs a superuser, because the nodes access the location with their own rights. */
   static StoreArguments bindArguments(
-      Statement.Call call, StatementContext context, boolean acceptsTables) {
+      Statement.Call call, StatementContext context, @Nullable String optionName) {
     context.getAccess().checkSuperuser(call.procedure().toString());
     List<String> texts = new ClusterProcedures(call).bindNames(context);
     Map<String, String> options = new HashMap<>();
-    List<String> tableNames = new ArrayList<>();
+    List<String> values = new ArrayList<>();
     for (int index = 1; index < texts.size(); index++) {
       String[] parts = texts.get(index).split("=", 2);
-      if (parts.length == 2 && acceptsTables && parts[0].equals(TABLE_OPTION)) {
-        tableNames.add(parts[1]);
+      if (parts.length == 2 && parts[0].equals(optionName)) {
+        values.add(parts[1]);
       } else if (parts.length == 2 && StoreLocation.S3_OPTIONS.contains(parts[0])) {
         options.put(parts[0], parts[1]);
       } else {
@@ -35,9 +38,9 @@ record StoreArguments(StoreLocation location, List<String> tableNames) {
                     index + 1,
                     call.procedure(),
                     StoreLocation.S3_OPTIONS,
-                    acceptsTables ? " or " + TABLE_OPTION : ""));
+                    optionName == null ? "" : " or " + optionName));
       }
     }
-    return new StoreArguments(new StoreLocation(texts.getFirst(), options), tableNames);
+    return new StoreArguments(new StoreLocation(texts.getFirst(), options), values);
   }
 }

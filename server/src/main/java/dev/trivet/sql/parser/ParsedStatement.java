@@ -15,7 +15,7 @@ public record ParsedStatement(Statement statement, String text, int tokenCount) 
     return statement instanceof Statement.CreateUser
             || statement instanceof Statement.AlterUser
             || (statement instanceof Statement.Call call
-                && Set.of("backup", "restore").contains(call.procedure().name()))
+                && Set.of("backup", "restore", "export").contains(call.procedure().name()))
         ? SqlParser.maskStrings(text)
         : text;
   }

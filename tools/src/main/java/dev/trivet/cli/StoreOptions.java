@@ -16,9 +16,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** What {@code trivet backup} and {@code trivet restore} share. */
+/** What {@code trivet backup}, {@code restore} and {@code export} share. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-final class BackupOptions {
+final class StoreOptions {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec spec;
 

@@ -1,0 +1,17 @@
+package dev.trivet.export;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.io.external.StoreLocation;
+import java.util.List;
+
+/**
+ * Where the files of one export go, and their columns.
+ *
+ * @param markerName an object that exists until the export has ended. A writer that does not see it
+ *     is late, or has another directory of the same name.
+ */
+public record ExportTarget(
+    StoreLocation location, String markerName, List<String> names, List<DataType> types) {
+  public static final String MARKER_PREFIX = "_INCOMPLETE-";
+  public static final String FILE_PREFIX = "part-";
+}

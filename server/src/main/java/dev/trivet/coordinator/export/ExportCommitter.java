@@ -1,0 +1,156 @@
+package dev.trivet.coordinator.export;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.export.ExportTarget;
+import dev.trivet.export.ExportedFiles;
+import dev.trivet.io.Futures;
+import dev.trivet.io.PlatformThreads;
+import dev.trivet.io.external.ObjectStore;
+import dev.trivet.io.external.ObjectUpload.Receipt;
+import dev.trivet.io.external.StoreLocation;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Claims an empty destination with a marker, and publishes one set of files there. The marker stays
+ * for as long as only some of them may be visible, so also if the coordinator dies.
+ *
+ * <p>The steps run in order on one platform thread. A cancellation returns at once, and the cleanup
+ * follows the step that it interrupted.
+ */
+public final class ExportCommitter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ExportCommitter.class);
+  private static final String SUCCESS_NAME = "_SUCCESS";
+  private static final int CONNECTION_COUNT = 16;
+  private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(1);
+
+  private final StoreLocation location;
+  private final ObjectStore store;
+  private final String markerName = ExportTarget.MARKER_PREFIX + UUID.randomUUID();
+  private final ExecutorService thread = PlatformThreads.createExecutor("export-commit", 1);
+
+  // Only the steps use these.
+  private boolean hasMarker;
+  private boolean hasUncommittedFiles;
+  private List<Receipt> publishedFiles = List.of();
+
+  /** Performs no I/O. */
+  public ExportCommitter(StoreLocation location) {
+    this.location = location;
+    store = location.openStore();
+  }
+
+  /**
+   * Returns the marker's name. Of two exports that claim one destination at once, both may fail.
+   */
+  public String claimDestination() {
+    Futures.await(
+        CompletableFuture.runAsync(
+            () -> {
+              checkEmpty();
+              hasMarker = true;
+              writeEmptyObject(markerName);
+              checkEmpty();
+              hasUncommittedFiles = true;
+            },
+            thread));
+    return markerName;
+  }
+
+  public void commitFiles(ExportedFiles files) {
+    Futures.await(
+        CompletableFuture.runAsync(
+            () -> {
+              publishedFiles = files.receipts();
+              runForAll(publishedFiles, store::publishUpload);
+              writeEmptyObject(SUCCESS_NAME);
+              hasUncommittedFiles = false;
+              discardUploads();
+              deleteMarker();
+            },
+            thread));
+  }
+
+  /** Unless the files are committed, leaves the destination empty. */
+  @Override
+  public void close() {
+    CompletableFuture<Void> cleanup =
+        CompletableFuture.runAsync(this::deleteRemnants, thread)
+            .exceptionally(
+                error -> {
+                  LOG.warn(
+                      "the failed export to {} has left files: {}", location, error.getMessage());
+                  return null;
+                });
+    thread.shutdown();
+    if (!Thread.currentThread().isInterrupted()) {
+      boolean _ = Futures.awaitQuietly(List.of(cleanup), CLEANUP_TIMEOUT);
+    }
+  }
+
+  private void checkEmpty() {
+    Optional<String> other =
+        store.listObjects("").stream().filter(name -> !name.equals(markerName)).findFirst();
+    if (other.isPresent()) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_FILE,
+          "the destination %s is not empty: it has \"%s\"%s"
+              .formatted(
+                  location,
+                  other.get(),
+                  other.get().startsWith(ExportTarget.MARKER_PREFIX)
+                      ? ", the marker of a running or interrupted export"
+                      : ""));
+    }
+  }
+
+  private void deleteRemnants() {
+    if (hasUncommittedFiles) {
+      discardUploads();
+      store.deleteObject(SUCCESS_NAME);
+      runForAll(publishedFiles, file -> store.deleteObject(file.name()));
+    }
+    deleteMarker();
+  }
+
+  /** Frees the uploads of failed attempts. No reader sees them, so a failure only costs space. */
+  private void discardUploads() {
+    try {
+      store.discardUploads(ExportTarget.FILE_PREFIX);
+    } catch (TrivetException error) {
+      LOG.warn("the export to {} may have left uploads: {}", location, error.getMessage());
+    }
+  }
+
+  private void deleteMarker() {
+    if (hasMarker) {
+      store.deleteObject(markerName);
+      hasMarker = false;
+    }
+  }
+
+  private void writeEmptyObject(String name) {
+    store.writeObject(name, 0, InputStream.nullInputStream());
+  }
+
+  /** Returns or throws only after every call has ended. */
+  private static void runForAll(List<Receipt> files, Consumer<Receipt> action) {
+    try (ExecutorService threads =
+        PlatformThreads.createExecutor("export-commit", CONNECTION_COUNT)) {
+      var _ =
+          Futures.awaitAll(
+              files.stream()
+                  .map(file -> CompletableFuture.runAsync(() -> action.accept(file), threads))
+                  .toList());
+    }
+  }
+}

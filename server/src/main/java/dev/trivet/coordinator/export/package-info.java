@@ -1,0 +1,2 @@
+/** The life cycle of an export's destination. */
+package dev.trivet.coordinator.export;
