@@ -129,6 +129,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [The catalog on Ratis](catalog-raft.md)
 - [A lead that is a limit](catalog-leads.md)
 - [The catalog of objects, and access control](catalog-objects.md)
+- [Defaults, keys and rewrites in ALTER TABLE](table-definitions.md)
 - [Schemas and temporary tables](schemas-and-temporary-tables.md)
 - [A commit must not destroy what its transaction did not see](transaction-conflicts.md)
 - [A label that stays set must not discard the next load](load-labels.md)

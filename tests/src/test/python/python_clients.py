@@ -127,6 +127,27 @@ class PandasTest(unittest.TestCase):
         self.assertEqual(metadata.tables["reflected_view"].columns.keys(), ["id"])
         self.assertIn("public", sqlalchemy.inspect(self.engine).get_schema_names())
 
+    def test_reflects_keys_and_defaults(self):
+        with self.engine.begin() as connection:
+            connection.exec_driver_sql(
+                "DROP TABLE IF EXISTS orders_of_python, lines_of_python;"
+                'CREATE TABLE orders_of_python (a int, "B c" text, d int DEFAULT 5 UNIQUE,'
+                ' PRIMARY KEY ("B c", a));'
+                "CREATE TABLE lines_of_python (x text, y int,"
+                " FOREIGN KEY (x, y) REFERENCES orders_of_python ON DELETE CASCADE)"
+            )
+        inspector = sqlalchemy.inspect(self.engine)
+        primary_key = inspector.get_pk_constraint("orders_of_python")
+        self.assertEqual(primary_key["constrained_columns"], ["B c", "a"])
+        [unique] = inspector.get_unique_constraints("orders_of_python")
+        self.assertEqual(unique["column_names"], ["d"])
+        [index] = inspector.get_indexes("orders_of_python")
+        self.assertEqual(index["duplicates_constraint"], unique["name"])
+        [foreign_key] = inspector.get_foreign_keys("lines_of_python")
+        self.assertEqual(foreign_key["referred_columns"], ["B c", "a"])
+        self.assertEqual(foreign_key["options"], {"ondelete": "CASCADE"})
+        self.assertEqual(inspector.get_columns("orders_of_python")[2]["default"], "5")
+
 
 if __name__ == "__main__":
     unittest.main()

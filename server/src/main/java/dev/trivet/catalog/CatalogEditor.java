@@ -130,6 +130,9 @@ final class CatalogEditor {
           renameTable(getTable(tables, tableId), schemaId, newName);
       case Change.AddColumn add ->
           putTable(ColumnEdits.addColumn(getTable(tables, add.tableId()), add.column(), retention));
+      case Change.RedefineTable redefine ->
+          putTable(
+              ColumnEdits.redefineTable(getTable(tables, redefine.tableId()), redefine, retention));
       case Change.DropColumn(long tableId, int index) ->
           dropColumn(getTable(tables, tableId), index);
       case Change.RenameColumn(long tableId, int index, String newName) ->
@@ -143,6 +146,7 @@ final class CatalogEditor {
     preconditions.forEach(precondition -> precondition.checkState(initialState));
     verifiedLabels.forEach(this::storeChecksum);
     refreshes.finishEntry();
+    ColumnEdits.removeDanglingKeys(tables);
     SampleBudget.limitSamples(
         tables.values().stream().sorted(Comparator.comparingLong(Table::id)).toList(),
         Table::statistics,

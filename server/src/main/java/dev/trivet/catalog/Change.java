@@ -167,4 +167,11 @@ public sealed interface Change {
   record DropColumn(long tableId, int columnIndex) implements Change {}
 
   record RenameColumn(long tableId, int columnIndex, String newName) implements Change {}
+
+  /**
+   * Replaces the constraints and the layout, whose columns keep their names. If a type or the
+   * placement of rows changes, the table must be empty, and its history is released.
+   */
+  record RedefineTable(long tableId, TableLayout layout, TableConstraints constraints)
+      implements Change {}
 }

@@ -2,12 +2,16 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.StoredColumns;
 import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import dev.trivet.storage.table.TableLayout.Distribution;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -39,9 +43,11 @@ final class ColumnEdits {
     columns.remove(columnIndex);
     oldIndexes.remove(/* index */ columnIndex);
     boolean isKey = layout.keyIndexes().contains(columnIndex);
+    String name = table.getColumnNames().get(columnIndex);
     return selectColumns(
-        table.withProperties(
-            table.properties().withComment(table.getColumnNames().get(columnIndex), null)),
+        table
+            .withProperties(table.properties().withComment(name, null))
+            .withConstraints(table.getConstraints().dropColumn(name)),
         new TableLayout(
             List.copyOf(columns),
             isKey ? Distribution.RANDOM : layout.distribution(),
@@ -64,7 +70,48 @@ final class ColumnEdits {
         .withProperties(
             properties
                 .withComment(column.name(), null)
-                .withComment(newName, properties.columnComments().get(column.name())));
+                .withComment(newName, properties.columnComments().get(column.name())))
+        .withConstraints(table.getConstraints().renameColumn(column.name(), newName));
+  }
+
+  static Table redefineTable(Table table, Change.RedefineTable change, RetentionEditor retention) {
+    TableLayout layout = change.layout();
+    Table changed =
+        table.withDefinition(table.name(), layout).withConstraints(change.constraints());
+    if (layout.storesRowsLike(table.layout())) {
+      return changed;
+    }
+    if (!table.loads().isEmpty()) {
+      throw CatalogEditor.createConflict(
+          "another transaction has changed the rows of table \"%s\"", table.name());
+    }
+    retention.editHistory(table).releaseHistory();
+    return changed.withLoads(List.of(), TableStatistics.createEmpty(layout.getTypes()));
+  }
+
+  /** Removes each foreign key whose table or key no longer exists. */
+  static void removeDanglingKeys(Map<String, Table> tables) {
+    List<Table> referrers =
+        tables.values().stream().filter(table -> table.getConstraints().hasForeignKey()).toList();
+    if (referrers.isEmpty()) {
+      return;
+    }
+    Map<Long, Table> tablesById =
+        tables.values().stream().collect(Collectors.toMap(Table::id, table -> table));
+    for (Table table : referrers) {
+      TableConstraints remaining =
+          table
+              .getConstraints()
+              .removeKeys(
+                  key ->
+                      key.reference() != null
+                          && Optional.ofNullable(tablesById.get(key.reference().tableId()))
+                              .flatMap(key.reference()::findKey)
+                              .isEmpty());
+      if (!remaining.equals(table.getConstraints())) {
+        tables.put(table.getKey(), table.withConstraints(remaining));
+      }
+    }
   }
 
   private static Table selectColumns(

@@ -24,11 +24,12 @@ final class HistoryEditor {
   private static final double SAMPLE_FRACTION = 0.05;
 
   private final long commitMicros;
-  private final long startMicros;
+
   private final Map<Long, TimeRange> commitRanges;
   private final List<RetainedLoad> loads;
   private final List<StoredLoad> deletionLoads;
   private final List<TimeRange> absences;
+  private long startMicros;
   private CommitLog commits;
   private @Nullable TableStatistics removedStatistics;
   private @Nullable DroppedTable dropped;
@@ -100,6 +101,15 @@ final class HistoryEditor {
     if (removedStatistics != null) {
       removedStatistics = removedStatistics.selectColumns(layout.getTypes(), oldIndexes);
     }
+  }
+
+  /** Gives up all times before this entry, whose loads the table's new layout cannot read. */
+  void releaseHistory() {
+    startMicros = commitMicros;
+    commits = CommitLog.EMPTY;
+    commitRanges.clear();
+    loads.clear();
+    removedStatistics = null;
   }
 
   /** Returns nothing for a table that this entry has both created and dropped. */

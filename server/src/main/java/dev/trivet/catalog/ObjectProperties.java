@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param schemaId {@link ObjectIds#NONE} for an object that is in no schema
  * @param acl null for {@link Acl#createInitial}
  * @param columnComments by column name
+ * @param constraints null unless the object is a table that has some
  */
 public record ObjectProperties(
     long schemaId,
     long ownerId,
     @Nullable Acl acl,
     @Nullable String comment,
-    Map<String, String> columnComments) {
+    Map<String, String> columnComments,
+    @Nullable TableConstraints constraints) {
   /** Those of a table or view that a catalog format before 6 stored. */
   public static final ObjectProperties LEGACY = of(ObjectIds.PUBLIC_SCHEMA, ObjectIds.LEGACY_OWNER);
 
@@ -26,7 +28,7 @@ public record ObjectProperties(
       of(ObjectIds.SYSTEM_SCHEMA, ObjectIds.INTERNAL_ROLE);
 
   public static ObjectProperties of(long schemaId, long ownerId) {
-    return new ObjectProperties(schemaId, ownerId, null, null, Map.of());
+    return new ObjectProperties(schemaId, ownerId, null, null, Map.of(), null);
   }
 
   /** Returns the properties of a built-in object on which every role has {@code privileges}. */
@@ -44,7 +46,8 @@ public record ObjectProperties(
         newOwnerId,
         acl == null ? null : acl.replaceRole(ownerId, newOwnerId),
         comment,
-        columnComments);
+        columnComments,
+        constraints);
   }
 
   /**
@@ -57,15 +60,15 @@ public record ObjectProperties(
             ? null
             : acl.mapRoles(id -> id == ownerId ? newOwnerId : newIds.get(id))
                 .removeAbandonedGrants(newOwnerId);
-    return new ObjectProperties(schemaId, newOwnerId, newAcl, comment, columnComments);
+    return new ObjectProperties(schemaId, newOwnerId, newAcl, comment, columnComments, constraints);
   }
 
   ObjectProperties withSchema(long newSchemaId) {
-    return new ObjectProperties(newSchemaId, ownerId, acl, comment, columnComments);
+    return new ObjectProperties(newSchemaId, ownerId, acl, comment, columnComments, constraints);
   }
 
   ObjectProperties withAcl(Acl newAcl) {
-    return new ObjectProperties(schemaId, ownerId, newAcl, comment, columnComments);
+    return new ObjectProperties(schemaId, ownerId, newAcl, comment, columnComments, constraints);
   }
 
   /**
@@ -74,10 +77,20 @@ public record ObjectProperties(
    */
   ObjectProperties withComment(@Nullable String columnName, @Nullable String text) {
     if (columnName == null) {
-      return new ObjectProperties(schemaId, ownerId, acl, text, columnComments);
+      return new ObjectProperties(schemaId, ownerId, acl, text, columnComments, constraints);
     }
     Map<String, String> comments = new HashMap<>(columnComments);
     comments.compute(columnName, (_, _) -> text);
-    return new ObjectProperties(schemaId, ownerId, acl, comment, Map.copyOf(comments));
+    return new ObjectProperties(schemaId, ownerId, acl, comment, Map.copyOf(comments), constraints);
+  }
+
+  ObjectProperties withConstraints(TableConstraints newConstraints) {
+    return new ObjectProperties(
+        schemaId,
+        ownerId,
+        acl,
+        comment,
+        columnComments,
+        newConstraints.equals(TableConstraints.NONE) ? null : newConstraints);
   }
 }

@@ -97,6 +97,19 @@ public sealed interface Precondition {
     }
   }
 
+  /** Like {@link SameRows}, for rows that were copied or validated. Autocommit needs it too. */
+  record ExaminedRows(String tableName, long version) implements Precondition {
+    @Override
+    public boolean precedesChanges() {
+      return true;
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      new SameRows(tableName, version).checkState(state);
+    }
+  }
+
   /**
    * The name denotes this table, this view, or nothing if both are null. A materialized view has
    * both.

@@ -77,6 +77,9 @@ public final class RestorePlan {
   /** Adds {@code relations} with their schemas, their labels and the relations that they read. */
   public void addRelations(List<? extends StoredRelation> relations) {
     relations.forEach(this::addRelation);
+    backup.tables().values().stream()
+        .filter(table -> newIds.containsKey(table.id()) && table.getConstraints().hasForeignKey())
+        .forEach(this::mapForeignKeys);
     List<Map.Entry<String, CatalogState.LabelCommit>> labels =
         backup.labels().entrySet().stream()
             .filter(label -> label.getValue().tableIds().stream().anyMatch(newIds::containsKey))
@@ -148,6 +151,17 @@ public final class RestorePlan {
             .ifPresent(query -> addMaterialization(mapQuery(query), table.isPopulated()));
       }
     }
+  }
+
+  /** A key to a table that is not restored remains if {@code target} has that very table. */
+  private void mapForeignKeys(Table table) {
+    changes.add(
+        new Change.RedefineTable(
+            getNewId(table.id()),
+            table.layout(),
+            table
+                .getConstraints()
+                .mapKeys(key -> key.mapReferencedTable(id -> newIds.getOrDefault(id, id)))));
   }
 
   private void addMaterialization(View query, boolean isPopulated) {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param statistics merged over {@code loads}; its domains bound their rows
  * @param rowsVersion the version that last added or deleted rows, which compaction and repair do
  *     not; 0 in a snapshot of format 1 or 2
- * @param alterationCount how often the name or the columns have changed
+ * @param alterationCount how often the name, the layout or the constraints have changed
  * @param materialization null unless this is a materialized view
  */
 public record Table(
@@ -101,6 +101,14 @@ public record Table(
   @Override
   public List<String> getColumnNames() {
     return layout.columns().stream().map(TableLayout.ColumnLayout::name).toList();
+  }
+
+  public TableConstraints getConstraints() {
+    return Objects.requireNonNullElse(properties.constraints(), TableConstraints.NONE);
+  }
+
+  Table withConstraints(TableConstraints constraints) {
+    return withProperties(properties.withConstraints(constraints));
   }
 
   public long getRowCount() {

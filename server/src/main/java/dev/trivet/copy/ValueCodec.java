@@ -30,17 +30,21 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
 
   private static final int MIN_CHECKPOINT_BYTES = 4096;
 
-  /** Writes the column count, then each value after its length, which is -1 for NULL. */
+  /** Writes the column count, then each field. */
   public static void writeRow(List<ValueCodec> codecs, Batch batch, int row, ByteBuf output) {
     output.writeShort(codecs.size());
     for (int column = 0; column < codecs.size(); column++) {
-      Vector vector = batch.getColumn(column);
-      int lengthIndex = output.writerIndex();
-      output.writeInt(-1);
-      if (!vector.isNull(row)) {
-        codecs.get(column).writeValue(vector, row, output);
-        output.setInt(lengthIndex, output.writerIndex() - lengthIndex - Integer.BYTES);
-      }
+      codecs.get(column).writeField(batch.getColumn(column), row, output);
+    }
+  }
+
+  /** Writes one value after its length, which is -1 for NULL. */
+  public void writeField(Vector vector, int row, ByteBuf output) {
+    int lengthIndex = output.writerIndex();
+    output.writeInt(-1);
+    if (!vector.isNull(row)) {
+      writeValue(vector, row, output);
+      output.setInt(lengthIndex, output.writerIndex() - lengthIndex - Integer.BYTES);
     }
   }
 

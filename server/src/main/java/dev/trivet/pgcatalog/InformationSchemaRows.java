@@ -1,6 +1,7 @@
 package dev.trivet.pgcatalog;
 
 import dev.trivet.catalog.CatalogObject;
+import dev.trivet.catalog.KeyConstraint;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Privilege;
@@ -9,6 +10,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.columnar.DataType;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,17 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
                       describeRelation(view)
                           .setValue("view_definition", view.formatDefinition(source)));
       case "columns" -> streamVisibleRelations().flatMap(this::describeColumns);
+      case "table_constraints" -> streamVisibleKeys().map(this::describeKey);
+      case "key_column_usage" ->
+          streamVisibleKeys().flatMap(listed -> describeKeyColumns(listed, listed));
+      case "constraint_column_usage" ->
+          ListedKey.streamKeys(objects)
+              .filter(listed -> isVisible(listed.getUniqueKey().table()))
+              .flatMap(listed -> describeKeyColumns(listed, listed.getUniqueKey()));
+      case "referential_constraints" ->
+          streamVisibleKeys()
+              .filter(listed -> listed.key().reference() != null)
+              .map(this::describeReference);
       case "table_privileges" ->
           streamRelations().flatMap(relation -> describeGrants(relation, true));
       case "role_table_grants" ->
@@ -93,6 +106,55 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
                                     grant.privilege() == Privilege.SELECT ? "YES" : "NO")));
   }
 
+  private Stream<ListedKey> streamVisibleKeys() {
+    return ListedKey.streamKeys(objects).filter(listed -> isVisible(listed.table()));
+  }
+
+  private CatalogRow describeKey(ListedKey listed) {
+    KeyConstraint key = listed.key();
+    return describeRelation(listed.relation())
+        .setValue("constraint_catalog", source.getDatabaseName())
+        .setValue("constraint_schema", listed.relation().schema())
+        .setValue("constraint_name", key.name())
+        .setValue("constraint_type", key.kind().formatKeyword())
+        .setValue(
+            "is_deferrable", key.timing() == KeyConstraint.Timing.NOT_DEFERRABLE ? "NO" : "YES")
+        .setValue(
+            "initially_deferred",
+            key.timing() == KeyConstraint.Timing.INITIALLY_DEFERRED ? "YES" : "NO")
+        .setValue("nulls_distinct", key.kind() == KeyConstraint.Kind.UNIQUE ? "YES" : null);
+  }
+
+  /** Returns a row of {@code constraint} for each column of {@code owner}. */
+  private Stream<CatalogRow> describeKeyColumns(ListedKey constraint, ListedKey owner) {
+    KeyConstraint key = owner.key();
+    return IntStream.range(0, key.columnNames().size())
+        .mapToObj(
+            index ->
+                describeKey(constraint)
+                    .setValue("table_schema", owner.relation().schema())
+                    .setValue("table_name", owner.relation().name())
+                    .setValue("column_name", key.columnNames().get(index))
+                    .setValue("ordinal_position", index + 1)
+                    .setValue(
+                        "position_in_unique_constraint",
+                        key.reference() == null
+                            ? null
+                            : key.reference().keyPositions().get(index) + 1));
+  }
+
+  private CatalogRow describeReference(ListedKey listed) {
+    KeyConstraint.Rules rules = Objects.requireNonNull(listed.key().reference()).rules();
+    ListedKey unique = listed.getUniqueKey();
+    return describeKey(listed)
+        .setValue("unique_constraint_catalog", source.getDatabaseName())
+        .setValue("unique_constraint_schema", unique.relation().schema())
+        .setValue("unique_constraint_name", unique.key().name())
+        .setValue("match_option", rules.matchesFully() ? "FULL" : "NONE")
+        .setValue("update_rule", rules.onUpdate().formatKeyword())
+        .setValue("delete_rule", rules.onDelete().formatKeyword());
+  }
+
   private Stream<User> streamEnabledRoles() {
     return objects.streamRoles().filter(role -> isEnabledRole(role.id()));
   }
@@ -141,6 +203,7 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
                 describeType(describeRelation(relation), columns.get(index).type())
                     .setValue("column_name", columns.get(index).name())
                     .setValue("ordinal_position", index + 1)
+                    .setValue("column_default", relation.formatDefault(columns.get(index).name()))
                     .setValue("is_nullable", columns.get(index).notNull() ? "NO" : "YES"));
   }
 

@@ -6,6 +6,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
@@ -64,6 +65,10 @@ final class ObjectListing {
     return state;
   }
 
+  Oids getOids() {
+    return oids;
+  }
+
   int getOid(long objectId) {
     return oids.getOid(objectId);
   }
@@ -120,10 +125,14 @@ final class ObjectListing {
                 .map(table -> describeSystemTable(table.getKey(), table.getValue())),
             source.getSnapshot().getTables().stream()
                 .filter(table -> !table.isInternal())
-                .map(table -> describeStoredRelation(table, table.layout()::columns)),
+                .map(this::describeTable),
             source.getSnapshot().getViews().stream()
                 .map(view -> describeStoredRelation(view, () -> getViewColumns(view))))
         .flatMap(Function.identity());
+  }
+
+  Relation describeTable(Table table) {
+    return describeStoredRelation(table, table.layout()::columns);
   }
 
   /** Returns the text of an {@code aclitem} array, such as <code>{ann=r*w/admin}</code>. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The OIDs of the objects of one catalog state. They derive from ids, so a rename keeps them. */
 final class Oids {
@@ -38,6 +39,26 @@ final class Oids {
         .map(CatalogObject::id)
         .sorted()
         .forEach(id -> oidsById.computeIfAbsent(id, _ -> allocateOid(id, usedOids)));
+    state.tables().values().stream()
+        .flatMap(
+            table ->
+                table.getConstraints().keys().stream().map(key -> combineIds(table.id(), key.id())))
+        .sorted()
+        .flatMap(id -> Stream.of(id, id + 1))
+        .forEach(id -> oidsById.computeIfAbsent(id, _ -> allocateOid(id, usedOids)));
+  }
+
+  int getKeyOid(long tableId, long keyId) {
+    return getOid(combineIds(tableId, keyId));
+  }
+
+  int getIndexOid(long tableId, long keyId) {
+    return getOid(combineIds(tableId, keyId) + 1);
+  }
+
+  /** A table that was restored twice has the same key ids. The result is even. */
+  private static long combineIds(long tableId, long keyId) {
+    return 2 * (tableId + keyId);
   }
 
   int getOid(long objectId) {

@@ -3,6 +3,7 @@ package dev.trivet.pgcatalog;
 import dev.trivet.catalog.Acl;
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.DefaultAcl;
+import dev.trivet.catalog.KeyConstraint;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.ObjectProperties;
@@ -12,7 +13,10 @@ import dev.trivet.catalog.User;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,18 +25,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The rows of schema {@code pg_catalog}. */
 record PgCatalogRows(CatalogSource source, ObjectListing objects) {
+  private static final int BTREE_OID = 403;
 
   Stream<CatalogRow> getRows(String tableName) {
     return switch (tableName) {
       case "pg_namespace" -> objects.streamSchemas().map(this::describeSchema);
-      case "pg_class" -> objects.streamRelations().map(this::describeClass);
-      case "pg_attribute" -> objects.streamRelations().flatMap(PgCatalogRows::describeAttributes);
+      case "pg_class" -> describeClasses();
+      case "pg_attribute" ->
+          Stream.concat(
+                  objects.streamRelations(),
+                  ListedKey.streamIndexes(objects).map(ListedKey::getIndex))
+              .flatMap(PgCatalogRows::describeAttributes);
+      case "pg_attrdef" -> objects.streamRelations().flatMap(PgCatalogRows::describeDefaults);
+      case "pg_constraint" -> ListedKey.streamKeys(objects).map(ListedKey::describeConstraint);
+      case "pg_index", "pg_indexes" ->
+          ListedKey.streamIndexes(objects).map(ListedKey::describeIndex);
       case "pg_type" -> Arrays.stream(PgType.values()).map(PgCatalogRows::describeType);
       case "pg_database" ->
           Stream.of(
               describeAccess(objects.getState().database(), "datdba", "datacl")
                   .setValue("datname", source.getDatabaseName()));
-      case "pg_tablespace" -> Stream.of(new CatalogRow());
+      case "pg_tablespace", "pg_am" -> Stream.of(new CatalogRow());
       case "pg_roles" -> objects.streamRoles().map(this::describeRole);
       case "pg_user" ->
           objects.streamRoles().filter(user -> !user.noLogin()).map(this::describeRole);
@@ -88,6 +101,52 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
         .setValue("nspname", schema);
   }
 
+  /** psql shows the foreign keys of a table only if it has triggers, as in PostgreSQL it would. */
+  private Stream<CatalogRow> describeClasses() {
+    Set<Long> linkedIds = new HashSet<>();
+    for (Table table : objects.getState().tables().values()) {
+      for (KeyConstraint key : table.getConstraints().keys()) {
+        if (key.reference() != null) {
+          Collections.addAll(linkedIds, table.id(), key.reference().tableId());
+        }
+      }
+    }
+    return Stream.concat(
+        objects
+            .streamRelations()
+            .map(
+                relation ->
+                    describeClass(relation)
+                        .setValue(
+                            "relhastriggers",
+                            relation.stored() != null
+                                && linkedIds.contains(relation.stored().id()))),
+        ListedKey.streamIndexes(objects)
+            .map(
+                listed ->
+                    describeClass(listed.getIndex())
+                        .setValue("relkind", "i")
+                        .setValue("relam", BTREE_OID)
+                        .setValue("relowner", objects.getOid(listed.table().getOwnerId()))
+                        .setValue("relvisible", objects.isVisible(listed.relation()))
+                        .setValue("reltuples", listed.table().getRowCount())));
+  }
+
+  private static Stream<CatalogRow> describeDefaults(Relation relation) {
+    return relation.getConstraints().defaults().entrySet().stream()
+        .map(
+            entry ->
+                new CatalogRow()
+                    .setValue("adrelid", relation.oid())
+                    .setValue(
+                        "adnum",
+                        Objects.requireNonNull(relation.stored())
+                                .getColumnNames()
+                                .indexOf(entry.getKey())
+                            + 1)
+                    .setValue("adbin", entry.getValue().sql()));
+  }
+
   private CatalogRow describeClass(Relation relation) {
     return describeAccess(relation.stored(), "relowner", "relacl")
         .setValue(
@@ -106,6 +165,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
               default -> "r";
             })
         .setValue("relispopulated", relation.isPopulated())
+        .setValue("relhasindex", relation.hasIndex())
         .setValue("relnatts", relation.columnCount());
   }
 
@@ -131,6 +191,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
                   .setValue("attlen", type.getLength())
                   .setValue("attnum", index + 1)
                   .setValue("atttypmod", PgType.getModifier(column.type()))
+                  .setValue("atthasdef", relation.formatDefault(column.name()) != null)
                   .setValue("attnotnull", column.notNull());
             });
   }
@@ -253,6 +314,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
                     .setValue(nameColumn, relation.name())
                     .setValue(
                         ownerColumn, objects.getRoleName(objects.getOwnerId(relation.stored())))
+                    .setValue("hasindexes", relation.hasIndex())
                     .setValue("ispopulated", relation.isPopulated())
                     .setValue("definition", relation.formatDefinition(source)));
   }

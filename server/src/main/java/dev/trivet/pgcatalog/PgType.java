@@ -88,7 +88,7 @@ public enum PgType {
     return dataType;
   }
 
-  int getArrayOid() {
+  public int getArrayOid() {
     return arrayOid;
   }
 

@@ -3,6 +3,8 @@ package dev.trivet.pgcatalog;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableConstraints;
+import dev.trivet.catalog.TableConstraints.ColumnDefault;
 import dev.trivet.catalog.View;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.List;
@@ -43,5 +45,18 @@ record Relation(
   /** Returns -1 unless this is a stored table. */
   long getRowCount() {
     return stored instanceof Table table ? table.getRowCount() : -1;
+  }
+
+  TableConstraints getConstraints() {
+    return stored instanceof Table table ? table.getConstraints() : TableConstraints.NONE;
+  }
+
+  @Nullable String formatDefault(String columnName) {
+    ColumnDefault value = getConstraints().defaults().get(columnName);
+    return value == null ? null : value.sql();
+  }
+
+  boolean hasIndex() {
+    return getConstraints().keys().stream().anyMatch(key -> key.reference() == null);
   }
 }

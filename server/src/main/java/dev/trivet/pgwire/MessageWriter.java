@@ -134,7 +134,7 @@ final class MessageWriter implements Client {
           .writeString(column.name())
           .writeInt(0) // The source table and column are unspecified.
           .writeShort(0)
-          .writeInt(column.pgType().getOid())
+          .writeInt(column.getTypeOid())
           .writeShort(column.pgType().getLength())
           .writeInt(column.typeModifier())
           .writeShort(format.binary()[i] ? 1 : 0);
@@ -143,7 +143,8 @@ final class MessageWriter implements Client {
   }
 
   @Override
-  public void sendRows(RowFormat format, Batch batch) {
+  public void sendRows(RowFormat format, Batch rows) {
+    Batch batch = BinaryArrays.encodeColumns(format, rows);
     List<ValueCodec> codecs =
         IntStream.range(0, format.columns().size())
             .mapToObj(

@@ -15,6 +15,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.sql.binder.BoundQuery;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -70,6 +71,7 @@ public record QueryEnvironment(
             columns.stream().map(Column::name).toList(),
             request.query().allocator(),
             Set.of(),
+            Map.of(),
             null);
     return runner.apply(
         request

@@ -2,8 +2,18 @@ package dev.trivet.session;
 
 import dev.trivet.io.network.Credential;
 import dev.trivet.node.NodeAddress;
+import dev.trivet.plan.Expression;
 import dev.trivet.storage.write.LoadTarget;
 import java.util.List;
+import java.util.Map;
 
-/** What a client needs to write one load straight to the workers. The token allows nothing else. */
-public record LoadTicket(LoadTarget target, List<NodeAddress> workers, Credential token) {}
+/**
+ * What a client needs to write one load straight to the workers. The token allows nothing else.
+ *
+ * @param defaults by column index
+ */
+public record LoadTicket(
+    LoadTarget target,
+    List<NodeAddress> workers,
+    Credential token,
+    Map<Integer, Expression> defaults) {}

@@ -36,6 +36,35 @@ class ExternalClientTest extends SqlClientTestBase {
   }
 
   @Test
+  void describesDefaultsAndKeysInPsql() throws Exception {
+    client.execute(
+        "CREATE TABLE aisle (id int PRIMARY KEY, code text DEFAULT 'a' UNIQUE); CREATE TABLE bay (aisle_id int REFERENCES aisle)");
+    String foreignKey = "\"bay_aisle_id_fkey\" FOREIGN KEY (aisle_id) REFERENCES aisle(id)";
+
+    assertThat(
+            Programs.runProgram(
+                new ProcessBuilder(
+                    "psql",
+                    "-X",
+                    "-d",
+                    cluster.getUrl(),
+                    "-c",
+                    "\\d+ aisle",
+                    "-c",
+                    "\\d bay",
+                    "-c",
+                    "\\di aisle*")))
+        .contains(
+            "'a'::text",
+            "\"aisle_pkey\" PRIMARY KEY, btree (id)",
+            "\"aisle_code_key\" UNIQUE CONSTRAINT, btree (code)",
+            "TABLE \"bay\" CONSTRAINT " + foreignKey,
+            "Foreign-key constraints:\n    " + foreignKey,
+            "| aisle_pkey ")
+        .doesNotContain("ERROR");
+  }
+
+  @Test
   void copiesBothWaysInPsql(@TempDir Path directory) throws Exception {
     Path input = Files.writeString(directory.resolve("in.csv"), "id,note\n1,\"a,b\"\n2,\n3,\"\"\n");
     Path output = directory.resolve("out.csv");
@@ -76,7 +105,7 @@ class ExternalClientTest extends SqlClientTestBase {
         "DROP TABLE IF EXISTS psycopg_rows, psycopg_copy, psycopg_binary, reflected, frame CASCADE");
     ProcessBuilder python = new ProcessBuilder(interpreter, "src/test/python/python_clients.py");
     python.environment().put("TRIVET_URL", cluster.getUrl());
-    assertThat(Programs.runProgram(python)).contains("Ran 7 tests");
+    assertThat(Programs.runProgram(python)).contains("Ran 8 tests");
   }
 
   private String runPsql(String command) throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package dev.trivet.session;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,8 +83,9 @@ class AlterTableTest extends SqlClientTestBase {
           """
           ADD id int; 42701
           ADD extra int NOT NULL; 23502
-          ADD extra int DEFAULT 1; 0A000
-          ALTER id TYPE bigint; 0A000
+          ADD extra int DEFAULT 1 CHECK (extra > 0); 0A000
+          ADD extra int DEFAULT 1, ALTER note TYPE int USING note::int; 22P02
+          SET DISTRIBUTED BY (missing); 42703
           DROP missing; 42703
           DROP id, DROP note, DROP day, DROP amount; 0A000
           RENAME id TO note; 42701
@@ -105,6 +107,13 @@ class AlterTableTest extends SqlClientTestBase {
           ALTER TABLE @ DROP amount; DROP note
           TRUNCATE @; RENAME TO @_new
           INSERT INTO @ VALUES (2); 'DROP note; TRUNCATE @'
+          INSERT INTO @ VALUES (2); ALTER note SET NOT NULL
+          INSERT INTO @ VALUES (2); ADD extra int DEFAULT 1
+          INSERT INTO @ TABLE @; ALTER id TYPE text
+          INSERT INTO @ TABLE @; SET DISTRIBUTED BY (note)
+          UPDATE @ SET note = NULL; ADD PRIMARY KEY (note)
+          DELETE FROM @; ALTER amount TYPE bigint
+          CREATE VIEW @_view AS TABLE @; ALTER id TYPE text
           """)
   void writeOfTheEarlierDefinitionFails(String sql, String alteration) throws SQLException {
     try (SqlClient other = connectWith("")) {
@@ -125,6 +134,65 @@ class AlterTableTest extends SqlClientTestBase {
       other.assertError("COMMIT", "40001", table);
     }
     assertRows("SELECT max(amount) FROM @", "77");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER note SET NOT NULL",
+        "ADD PRIMARY KEY (note)",
+        "ALTER id TYPE bigint",
+        "ADD extra int DEFAULT 1",
+        "SET DISTRIBUTED REPLICATED"
+      })
+  void examinationOfTheRowsFailsAfterAConcurrentWrite(String alteration) throws SQLException {
+    String sql = "ALTER TABLE " + table + " " + alteration;
+    try (SqlClient other = connectWith("")) {
+      other.execute("BEGIN; " + sql);
+      executeSql("INSERT INTO @ (id, note) VALUES (2, 'b')");
+      other.assertError("COMMIT", "40001", table);
+      other.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+      executeSql("DELETE FROM @ WHERE id = 1");
+      other.assertError(sql + "; COMMIT", "40001", table);
+    }
+
+    assertRows("TABLE @", "2|b|null|null");
+  }
+
+  @Test
+  void rewritesInAutocommitLoseNoAcknowledgedRow() throws Exception {
+    FutureTask<Integer> loads =
+        new FutureTask<>(
+            () -> {
+              int insertedCount = 0;
+              try (SqlClient other = connectWith("")) {
+                for (int attempt = 0; attempt < 30; attempt++) {
+                  insertedCount += executeUnlessConflicting(other, "INSERT INTO @ (id) VALUES (2)");
+                }
+              }
+              return insertedCount;
+            });
+    Thread.startVirtualThread(loads);
+    for (int attempt = 0; !loads.isDone(); attempt++) {
+      int _ =
+          executeUnlessConflicting(
+              client,
+              "ALTER TABLE @ ALTER id TYPE " + (attempt % 2 == 0 ? "text" : "int USING id::int"));
+    }
+    assertRows("SELECT count(*) FROM @ WHERE id = '2'", loads.get().toString());
+  }
+
+  /** Returns the count of statements that took effect. */
+  private int executeUnlessConflicting(SqlClient session, String sql) throws SQLException {
+    try {
+      session.execute(sql.replace("@", table));
+      return 1;
+    } catch (SQLException error) {
+      if (!"40001".equals(error.getSQLState())) {
+        throw error;
+      }
+      return 0;
+    }
   }
 
   @Test

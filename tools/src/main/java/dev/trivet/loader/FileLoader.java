@@ -3,6 +3,7 @@ package dev.trivet.loader;
 import dev.hardwood.HardwoodContext;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.copy.DefaultFiller;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.storage.table.TableLayout;
@@ -49,17 +50,21 @@ public final class FileLoader {
               readFiles(
                   files,
                   layout.columns(),
+                  Set.of(),
                   listener,
                   splits -> SplitReader.computeChecksum(splits, layout.getTypes(), request)));
           boolean _ = session.commitLoad();
           return new LoadResult(0, files.getFileCount(), true);
         }
         long startNanos = System.nanoTime();
-        List<ColumnLayout> columns = ticket.get().target().layout().columns();
+        Set<Integer> defaultIndexes = ticket.get().defaults().keySet();
+        List<ColumnLayout> columns =
+            DefaultFiller.relaxLayout(ticket.get().target().layout(), defaultIndexes).columns();
         SplitWriter.WrittenRows rows =
             readFiles(
                 files,
                 columns,
+                defaultIndexes,
                 listener,
                 splits -> SplitWriter.writeAll(ticket.get(), splits, request));
         if (request.replaceRows() && !isNewTable) {
@@ -102,13 +107,14 @@ public final class FileLoader {
   private static <T> T readFiles(
       InputFiles files,
       List<ColumnLayout> columns,
+      Set<Integer> defaultIndexes,
       LoadListener listener,
       Function<List<Split>, T> reading) {
     T result =
         files.readUnchanged(
             () -> {
               List<Split> splits = files.createSplits(columns);
-              reportAbsentColumns(splits, columns, listener);
+              reportAbsentColumns(splits, columns, defaultIndexes, listener);
               listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
               return reading.apply(splits);
             });
@@ -117,14 +123,20 @@ public final class FileLoader {
   }
 
   private static void reportAbsentColumns(
-      List<Split> splits, List<ColumnLayout> columns, LoadListener listener) {
+      List<Split> splits,
+      List<ColumnLayout> columns,
+      Set<Integer> defaultIndexes,
+      LoadListener listener) {
     Set<Integer> reported = new HashSet<>();
     for (Split split : splits) {
       for (int column : split.absentColumns()) {
         if (reported.add(column)) {
           listener.reportNotice(
-              "%s: column \"%s\" is missing, and is loaded as NULL"
-                  .formatted(split.file(), columns.get(column).name()));
+              "%s: column \"%s\" is missing, and is loaded as %s"
+                  .formatted(
+                      split.file(),
+                      columns.get(column).name(),
+                      defaultIndexes.contains(column) ? "its default" : "NULL"));
         }
       }
     }

@@ -7,9 +7,12 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.MultisetHash;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.copy.DefaultFiller;
 import dev.trivet.io.Futures;
 import dev.trivet.loader.DataFile.Split;
+import dev.trivet.plan.Expression;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -48,7 +51,7 @@ final class SplitReader implements AutoCloseable {
       var _ =
           reader.runThreads(
               () -> {
-                reader.drainSplits(_ -> {});
+                reader.drainSplits(Map.of(), _ -> {});
                 return true;
               });
       return reader.getChecksum();
@@ -78,10 +81,14 @@ final class SplitReader implements AutoCloseable {
     }
   }
 
-  /** Gives {@code sink} the batches of queued splits until none is left. */
-  void drainSplits(Consumer<Batch> sink) {
+  /**
+   * Gives {@code sink} the batches of queued splits until none is left. The checksum omits {@code
+   * defaults}, because a retry may get other values.
+   */
+  void drainSplits(Map<Integer, Expression> defaults, Consumer<Batch> sink) {
     for (Split split; (split = splits.poll()) != null; ) {
-      readSplit(split, sink);
+      DefaultFiller filler = new DefaultFiller(defaults, split.absentColumns()::contains);
+      readSplit(split, batch -> sink.accept(filler.fillBatch(batch)));
     }
   }
 

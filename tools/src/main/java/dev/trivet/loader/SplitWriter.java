@@ -34,7 +34,7 @@ final class SplitWriter {
           .workers()
           .forEach(worker -> transport.setAddress(worker.nodeId(), worker.toSocketAddress()));
       List<WriteSummary> summaries =
-          reader.runThreads(() -> writeSplits(reader, transport, target));
+          reader.runThreads(() -> writeSplits(reader, transport, ticket));
       return new WrittenRows(WriteSummary.mergeAll(target, summaries), reader.getChecksum());
     }
   }
@@ -52,9 +52,10 @@ final class SplitWriter {
   }
 
   private static WriteSummary writeSplits(
-      SplitReader reader, Transport transport, LoadTarget target) {
+      SplitReader reader, Transport transport, LoadTicket ticket) {
+    LoadTarget target = ticket.target();
     LoadWriter writer = new LoadWriter(transport, target, LoadWriter.getClientBufferBytes(target));
-    reader.drainSplits(writer::accept);
+    reader.drainSplits(ticket.defaults(), writer::accept);
     writer.finish();
     return writer.getSummary();
   }

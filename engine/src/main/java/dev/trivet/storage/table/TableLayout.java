@@ -1,6 +1,7 @@
 package dev.trivet.storage.table;
 
 import dev.trivet.columnar.DataType;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -44,6 +45,20 @@ public record TableLayout(
 
   public List<DataType> getTypes() {
     return columns.stream().map(ColumnLayout::type).toList();
+  }
+
+  /** Replaces one column. If its new type cannot order the rows, they are no longer sorted. */
+  public TableLayout withColumn(int index, ColumnLayout column) {
+    List<ColumnLayout> newColumns = new ArrayList<>(columns);
+    newColumns.set(index, column);
+    boolean losesOrder = index == sortIndex && !column.type().isOrderedLong();
+    return new TableLayout(
+        List.copyOf(newColumns), distribution, keyIndexes, losesOrder ? UNSORTED : sortIndex);
+  }
+
+  /** Returns whether files that were written in {@code other} are valid in this layout. */
+  public boolean storesRowsLike(TableLayout other) {
+    return getTypes().equals(other.getTypes()) && equals(other.withColumns(columns));
   }
 
   /** Returns this layout with {@code newColumns}, which keep the indexes of the present ones. */

@@ -10,7 +10,7 @@ script: statement? (';' statement?)* EOF;
 
 statement
   : query                                                                         #selectStatement
-  | 'insert' 'into' qualifiedName nameList? query                                 #insert
+  | 'insert' 'into' qualifiedName (nameList? query | 'default' 'values')          #insert
   | 'create' temporary? 'table' ifNotExists? qualifiedName
     '(' tableElement (',' tableElement)* ')' onCommit? placement                  #createTable
   | 'create' temporary? 'table' ifNotExists? qualifiedName nameList? onCommit?
@@ -32,7 +32,7 @@ statement
   | 'create' 'index' ifNotExists? identifier? 'on' qualifiedName
     '(' orderItem (',' orderItem)* ')'                                            #createIndex
   | 'alter' 'table' ifExists? 'only'? qualifiedName
-    (renaming | columnChange (',' columnChange)*)                                 #alterTable
+    (renaming | alteration (',' alteration)*)                                     #alterTable
   | 'alter' 'view' ifExists? qualifiedName 'rename' 'to' identifier               #renameView
   | 'drop' ('materialized'? kind='view' | 'table') ifExists? qualifiedNames
     (cascade='cascade' | 'restrict')?                                             #dropRelation
@@ -124,13 +124,36 @@ temporary: ('global' | 'local')? ('temp' | 'temporary');
 onCommit: 'on' 'commit' ('preserve' 'rows' | delete='delete' 'rows' | drop='drop');
 ifExists: 'if' 'exists';
 ifNotExists: 'if' 'not' 'exists';
-columnDefinition: identifier typeName (notNull='not' 'null' | 'null' | collation)*;
-tableElement: columnDefinition | 'like' qualifiedName (('including' | 'excluding') label)*;
-renaming: 'rename' ('column'? oldName=identifier)? 'to' newName=identifier;
+columnDefinition: identifier typeName (('constraint' identifier)? columnOption | columnKey | collation)*;
+columnOption: not='not'? 'null' | 'default' expression;
+tableElement: columnDefinition | tableKey | 'like' qualifiedName likeOption*;
+likeOption: (including='including' | 'excluding') label;
+columnKey: ('constraint' identifier)? (isPrimary='primary' 'key' | 'unique' | reference) keyOption*;
 
-columnChange
-  : 'add' 'column'? ifNotExists? columnDefinition
-  | 'drop' 'column'? ifExists? identifier (cascade='cascade' | 'restrict')?
+tableKey
+  : ('constraint' identifier)?
+    ((isPrimary='primary' 'key' | 'unique') nameList | 'foreign' 'key' nameList reference) keyOption*
+  ;
+
+reference: 'references' qualifiedName nameList? ('match' (full='full' | 'simple'))? keyTrigger*;
+keyTrigger: 'on' (delete='delete' | 'update') keyAction;
+keyAction: 'no' 'action' | 'restrict' | 'cascade' | 'set' ('null' | 'default');
+keyOption: 'not'? 'deferrable' | 'initially' ('deferred' | 'immediate') | 'not' ('valid' | 'enforced');
+
+renaming
+  : 'rename' (('column' | constraint='constraint')? oldName=identifier)? 'to' newName=identifier
+  ;
+
+alteration
+  : 'add' 'column'? ifNotExists? columnDefinition                                 #addColumn
+  | 'drop' ('column' | constraint='constraint')? ifExists? identifier
+    (cascade='cascade' | 'restrict')?                                             #dropElement
+  | 'add' tableKey                                                                #addKey
+  | 'alter' 'column'? identifier ('set' 'default' expression | 'drop' 'default')  #setDefault
+  | 'alter' 'column'? identifier (set='set' | 'drop') 'not' 'null'                #setNotNull
+  | 'alter' 'column'? identifier ('set' 'data')? 'type' typeName collation?
+    ('using' expression)?                                                         #setType
+  | 'set' distribution                                                            #setDistribution
   ;
 
 rowChange
@@ -150,10 +173,8 @@ mergeInsert: 'insert' (nameList? 'values' '(' expression (',' expression)* ')' |
 changedTable: 'only'? qualifiedName ('as'? identifier)?;
 assignment: (identifier | nameList) '=' expression;
 
-placement
-  : ('distributed' ('by' nameList | replicated='replicated' | random='randomly'))?
-    ('sorted' 'by' '(' sortColumn=identifier ')')?
-  ;
+placement: distribution? ('sorted' 'by' '(' sortColumn=identifier ')')?;
+distribution: 'distributed' ('by' nameList | replicated='replicated' | random='randomly');
 
 copyOptions: 'with'? (optionList | legacyCopyOption*);
 
@@ -406,6 +427,8 @@ unreservedKeyword
   | 'global' | 'preserve' | 'temp' | 'temporary'
   | 'of' | 'system' | 'system_time' | 'undrop'
   | 'do' | 'matched' | 'merge' | 'nothing'
+  | 'action' | 'deferred' | 'enforced' | 'immediate' | 'initially' | 'key' | 'match' | 'simple'
+  | 'type' | 'valid'
   ;
 
 // Valid as the name of a column, but not of a function or a type.

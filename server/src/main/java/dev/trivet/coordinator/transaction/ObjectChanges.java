@@ -74,6 +74,14 @@ public final class ObjectChanges {
     transaction.stageChange(change);
   }
 
+  /** Fails the commit if the table's rows have changed since the current statement began. */
+  public void requireExaminedRows(long tableId) {
+    long version = readSet.getStatementState().version();
+    readSet
+        .findCommittedKey(tableId)
+        .ifPresent(key -> readSet.addPrecondition(new Precondition.ExaminedRows(key, version)));
+  }
+
   public void renameView(View view, long schemaId, String newName) {
     requireViewAndDependents(view);
     readSet.requireReadRelation(RelationKeys.createKey(schemaId, newName));

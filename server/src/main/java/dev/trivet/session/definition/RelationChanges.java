@@ -60,7 +60,7 @@ public record RelationChanges(DefinitionContext context, Transaction transaction
   /**
    * Returns nothing, and tells the client, if IF EXISTS applies. {@code noun} is for the message.
    */
-  Optional<StoredRelation> findExisting(QualifiedName name, boolean ifExists, String noun) {
+  public Optional<StoredRelation> findExisting(QualifiedName name, boolean ifExists, String noun) {
     Optional<StoredRelation> relation = context.getResolver().findRelation(name);
     if (relation.isEmpty()) {
       String truncatedName = Identifiers.truncateName(name.name());
@@ -81,6 +81,13 @@ public record RelationChanges(DefinitionContext context, Transaction transaction
   /** Needs no {@code cascade} for the dependencies among {@code relations}. */
   void dropRelations(List<StoredRelation> relations, boolean cascade) {
     Set<Long> droppedIds = relations.stream().map(StoredRelation::id).collect(Collectors.toSet());
+    if (!cascade) {
+      KeyEditor.checkUnreferenced(
+          context,
+          "a referenced table",
+          (referrer, reference) ->
+              droppedIds.contains(reference.tableId()) && !droppedIds.contains(referrer.id()));
+    }
     Set<Long> visitedIds = new HashSet<>();
     List<StoredRelation> ordered = new ArrayList<>();
     relations.forEach(relation -> addAfterDependents(relation, visitedIds, ordered));

@@ -1,10 +1,14 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.KeyConstraint;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableConstraints;
+import dev.trivet.catalog.TableConstraints.ColumnDefault;
 import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
@@ -12,36 +16,101 @@ import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.Alteration;
+import dev.trivet.sql.ast.KeyDefinition;
+import dev.trivet.sql.binder.Binder;
+import dev.trivet.sql.binder.ColumnSource;
 import dev.trivet.sql.binder.NameResolver;
+import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.TableDefinitions;
+import dev.trivet.sql.binder.TypeNames;
 import dev.trivet.sql.binder.ViewAnalyzer;
+import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** One ALTER TABLE. A view that reads the table keeps its meaning, or the statement fails. */
-final class TableAlteration {
+/**
+ * Stages the catalog changes of one ALTER TABLE. A view that reads the table keeps its meaning, or
+ * the statement fails. The caller then does the {@link RowWork}.
+ */
+public final class TableAlteration {
+  /**
+   * What remains to be done with the rows from before the statement.
+   *
+   * @param sources one for each column of {@code layout}
+   * @param needsRewrite whether a staged change has removed the rows, which must be loaded again
+   * @param checkedIndexes the columns that have become NOT NULL
+   */
+  public record RowWork(
+      TableLayout layout,
+      List<ColumnSource> sources,
+      boolean needsRewrite,
+      List<Integer> checkedIndexes) {}
 
   private final Transaction transaction;
   private final long tableId;
+  private final List<ColumnSource> sources = new ArrayList<>();
+  private final Set<String> checkedNames = new HashSet<>();
+  private final Set<String> retypedNames = new HashSet<>();
+  private boolean needsRewrite;
 
   /** Its snapshot has the statement's changes so far. */
   private DefinitionContext context;
 
-  TableAlteration(DefinitionContext context, Transaction transaction, long tableId) {
+  public TableAlteration(DefinitionContext context, Transaction transaction, long tableId) {
     this.context = context;
     this.transaction = transaction;
     this.tableId = tableId;
+    IntStream.range(0, getTable().layout().columns().size())
+        .mapToObj(ColumnSource.Stored::new)
+        .forEach(sources::add);
   }
 
-  void applyAlteration(Alteration alteration) {
-    Table table = context.getSnapshot().getTable(tableId);
+  public RowWork applyAlterations(List<Alteration> alterations) {
+    alterations.forEach(this::applyAlteration);
+    Table table = getTable();
+    if (!retypedNames.isEmpty()) {
+      checkRetypedColumns(table);
+    }
+    List<ColumnLayout> columns = table.layout().columns();
+    return new RowWork(
+        table.layout(),
+        List.copyOf(sources),
+        needsRewrite,
+        IntStream.range(0, columns.size())
+            .filter(
+                index ->
+                    columns.get(index).notNull()
+                        && checkedNames.contains(columns.get(index).name()))
+            .boxed()
+            .toList());
+  }
+
+  private void applyAlteration(Alteration alteration) {
+    Table table = getTable();
     if (!(alteration instanceof Alteration.RenameColumn)) {
       Table _ = NameResolver.requireKind(table, ObjectKind.TABLE);
     }
+    KeyEditor keys = new KeyEditor(context, table);
     switch (alteration) {
       case Alteration.AddColumn add -> addColumn(table, add);
       case Alteration.DropColumn drop -> dropColumn(table, drop);
       case Alteration.RenameColumn rename -> renameColumn(table, rename);
+      case Alteration.SetDefault set -> {
+        ColumnLayout column = table.layout().columns().get(findColumn(table, set.columnName()));
+        setDefault(column.name(), defineDefault(set.sql(), column));
+      }
+      case Alteration.SetNotNull set -> setNotNull(set.columnName(), set.notNull());
+      case Alteration.SetType set -> setType(table, set);
+      case Alteration.SetDistribution set ->
+          setLayout(TableDefinitions.redistribute(table, set.placement()));
+      case Alteration.AddKey add -> addKey(add.key());
+      case Alteration.DropKey drop -> setConstraints(keys.dropKey(drop));
+      case Alteration.RenameKey rename -> setConstraints(keys.renameKey(rename));
     }
   }
 
@@ -53,8 +122,109 @@ final class TableAlteration {
     }
     int columnCount = table.layout().columns().size();
     SqlLimits.checkColumnCount(columnCount + 1);
+    ColumnDefault value = defineDefault(add.column().defaultSql(), column);
+    if (value != null) {
+      removeRows();
+    }
     stageChange(new Change.AddColumn(tableId, column));
+    sources.add(new ColumnSource.Added(value));
     findReaders(table).forEach(view -> replaceView(view.pinColumns(tableId, columnCount)));
+    setDefault(column.name(), value);
+    add.column().keys().forEach(this::addKey);
+  }
+
+  private @Nullable ColumnDefault defineDefault(@Nullable String sql, ColumnLayout column) {
+    return sql == null ? null : createBinder().defineDefault(sql, column).orElse(null);
+  }
+
+  void setDefault(String columnName, @Nullable ColumnDefault value) {
+    setConstraints(getTable().getConstraints().withDefault(columnName, value));
+  }
+
+  private void addKey(KeyDefinition key) {
+    setConstraints(new KeyEditor(context, getTable()).addKey(key));
+    if (key.kind() == KeyConstraint.Kind.PRIMARY_KEY) {
+      key.columnNames().forEach(name -> setNotNull(name, true));
+    }
+  }
+
+  private void setNotNull(String columnName, boolean notNull) {
+    Table table = getTable();
+    int index = findColumn(table, columnName);
+    ColumnLayout column = table.layout().columns().get(index);
+    if (!notNull
+        && table
+            .getConstraints()
+            .findPrimaryKey()
+            .filter(key -> key.columnNames().contains(column.name()))
+            .isPresent()) {
+      throw new TrivetException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "column \"%s\" is in a primary key".formatted(column.name()));
+    }
+    if (notNull && !column.notNull()) {
+      transaction.getObjectChanges().requireExaminedRows(tableId);
+      checkedNames.add(column.name());
+    }
+    setLayout(
+        table.layout().withColumn(index, new ColumnLayout(column.name(), column.type(), notNull)));
+  }
+
+  private void setType(Table table, Alteration.SetType set) {
+    int index = findColumn(table, set.columnName());
+    ColumnLayout column = table.layout().columns().get(index);
+    DataType type = TypeNames.resolve(set.type());
+    if (!(sources.get(index) instanceof ColumnSource.Stored) || !retypedNames.add(column.name())) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot alter type of column \"%s\" twice".formatted(column.name()));
+    }
+    for (View view : findReaders(table)) {
+      if (!createAnalyzer(view).isUnaffected(table, index, null)) {
+        throw new TrivetException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "cannot alter type of column \"%s\" because %s \"%s\" uses it: drop the view first"
+                .formatted(column.name(), getReader(view).getKind().getKeyword(), view.name()));
+      }
+    }
+    if (set.using() != null) {
+      removeRows();
+      sources.set(index, new ColumnSource.Computed(set.using()));
+    }
+    setLayout(
+        table.layout().withColumn(index, new ColumnLayout(column.name(), type, column.notNull())));
+  }
+
+  /** Runs after all actions, because a later one may replace a default or drop a key. */
+  private void checkRetypedColumns(Table table) {
+    List<String> names = table.getColumnNames();
+    var _ = createBinder().bindDefaults(table, index -> retypedNames.contains(names.get(index)));
+    new KeyEditor(context, table).checkForeignKeyTypes();
+  }
+
+  private void setConstraints(TableConstraints constraints) {
+    if (!constraints.equals(getTable().getConstraints())) {
+      stageChange(new Change.RedefineTable(tableId, getTable().layout(), constraints));
+    }
+  }
+
+  private void setLayout(TableLayout layout) {
+    Table table = getTable();
+    if (!layout.storesRowsLike(table.layout())) {
+      removeRows();
+    }
+    if (!layout.equals(table.layout())) {
+      stageChange(new Change.RedefineTable(tableId, layout, table.getConstraints()));
+    }
+  }
+
+  /** Begins the statement's one rewrite, which fails after any concurrent change of the rows. */
+  private void removeRows() {
+    if (!needsRewrite) {
+      needsRewrite = true;
+      transaction.getObjectChanges().requireExaminedRows(tableId);
+      stageChange(new Change.TruncateTable(tableId));
+    }
   }
 
   private void dropColumn(Table table, Alteration.DropColumn drop) {
@@ -66,6 +236,9 @@ final class TableAlteration {
     int index = findColumn(table, drop.name());
     if (names.size() == 1) {
       throw SqlException.unsupported("a table without columns", 0);
+    }
+    if (!drop.cascade()) {
+      new KeyEditor(context, table).checkColumnUnreferenced(names.get(index));
     }
     List<View> affected =
         findReaders(table).stream()
@@ -87,6 +260,7 @@ final class TableAlteration {
                       .forEach(this::applyChange));
     }
     stageChange(new Change.DropColumn(tableId, index));
+    sources.remove(index);
     findReaders(table).forEach(view -> replaceView(view.withoutColumn(tableId, index)));
     if (table.layout().keyIndexes().contains(index)) {
       context.sendNotice(
@@ -110,6 +284,14 @@ final class TableAlteration {
   private void stageChange(Change change) {
     transaction.alterTable(tableId, change);
     applyChange(change);
+  }
+
+  private Table getTable() {
+    return context.getSnapshot().getTable(tableId);
+  }
+
+  private Binder createBinder() {
+    return new Binder(context.getSnapshot(), context, Parameters.NONE);
   }
 
   private void replaceView(View view) {

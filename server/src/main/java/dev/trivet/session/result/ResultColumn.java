@@ -2,14 +2,30 @@ package dev.trivet.session.result;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.pgcatalog.PgType;
+import org.jspecify.annotations.Nullable;
 
-/** One column of a result, with the type of its vectors and the type that the client sees. */
-public record ResultColumn(String name, DataType type, PgType pgType, int typeModifier) {
+/**
+ * One column of a result, with the type of its vectors and the type that the client sees.
+ *
+ * @param elementType null unless the values are the text of arrays, as in a query of the catalog
+ */
+public record ResultColumn(
+    String name, DataType type, PgType pgType, int typeModifier, @Nullable PgType elementType) {
   public static ResultColumn of(String name, DataType type) {
-    return of(name, type, type);
+    return of(name, type, type, null);
   }
 
-  public static ResultColumn of(String name, DataType type, DataType declaredType) {
-    return new ResultColumn(name, type, PgType.of(type), PgType.getModifier(declaredType));
+  public static ResultColumn of(
+      String name, DataType type, DataType declaredType, @Nullable DataType elementType) {
+    return new ResultColumn(
+        name,
+        type,
+        PgType.of(type),
+        PgType.getModifier(declaredType),
+        elementType == null ? null : PgType.of(elementType));
+  }
+
+  public int getTypeOid() {
+    return elementType == null ? pgType.getOid() : elementType.getArrayOid();
   }
 }

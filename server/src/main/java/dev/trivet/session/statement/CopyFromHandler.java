@@ -4,8 +4,10 @@ import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.CopyFormat;
+import dev.trivet.copy.DefaultFiller;
 import dev.trivet.copy.RecordConverter;
 import dev.trivet.expression.text.TextFormat;
+import dev.trivet.plan.Expression;
 import dev.trivet.session.OpenLoad;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
@@ -16,7 +18,9 @@ import java.io.InputStream;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
 /** COPY FROM STDIN. */
@@ -30,6 +34,8 @@ record CopyFromHandler(Statement.CopyFrom copy) implements StatementHandler {
     List<String> fieldNames =
         copy.columnNames().isEmpty() ? table.getColumnNames() : copy.columnNames();
     int[] fieldIndexes = findFieldIndexes(table, fieldNames);
+    IntPredicate isAbsent = index -> fieldIndexes[index] == RecordConverter.ABSENT;
+    Map<Integer, Expression> defaults = context.createBinder().bindDefaults(table, isAbsent);
     record.publish();
     Optional<OpenLoad> load = loads.openLoad(transaction, table);
     InputStream input =
@@ -38,11 +44,13 @@ record CopyFromHandler(Statement.CopyFrom copy) implements StatementHandler {
     RecordConverter rows =
         new RecordConverter(
             format.openReader(input),
-            table.layout().columns(),
+            DefaultFiller.relaxLayout(table.layout(), defaults.keySet()).columns(),
             fieldIndexes,
             fieldNames.size(),
             type -> format.createParser(new TextFormat(type, zone)));
-    return loads.finishLoad("COPY " + loads.loadRows(load, table, rows, UnaryOperator.identity()));
+    DefaultFiller filler = new DefaultFiller(defaults, isAbsent);
+    return loads.finishLoad(
+        "COPY " + loads.loadRows(load, table, rows, filler::fillBatch, UnaryOperator.identity()));
   }
 
   private static int[] findFieldIndexes(Table table, List<String> fieldNames) {

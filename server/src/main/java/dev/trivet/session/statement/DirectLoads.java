@@ -10,7 +10,9 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.copy.DefaultFiller;
 import dev.trivet.io.message.Serialization;
+import dev.trivet.plan.Expression;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionState;
@@ -20,10 +22,12 @@ import dev.trivet.session.result.ResultColumn;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -75,10 +79,16 @@ final class DirectLoads {
           Result.ofStrings(
               "CALL",
               LAYOUT_COLUMNS,
-              List.of(List.of(encodeRecord(resolveTable(argument, context).layout()))));
+              List.of(
+                  List.of(encodeRecord(describeInput(resolveTable(argument, context), context)))));
       case RECORD_CHECKSUM -> recordChecksum(argument.data(), transaction, context.getSession());
       default -> finishLoad(argument.data(), transaction);
     };
+  }
+
+  private static TableLayout describeInput(Table table, StatementContext context) {
+    return DefaultFiller.relaxLayout(
+        table.layout(), context.createBinder().bindDefaults(table, _ -> true).keySet());
   }
 
   private static Table resolveTable(Bytes tableName, StatementContext context) {
@@ -106,10 +116,11 @@ final class DirectLoads {
     Optional<Load> load = LoadCommands.beginLoad(context, transaction, table);
     open = new DirectLoad(transaction, label, table, load.orElse(null));
     Services services = context.getSession().getServices();
+    Map<Integer, Expression> defaults = context.createBinder().bindDefaults(table, _ -> true);
     return Result.ofStrings(
         "CALL",
         TICKET_COLUMNS,
-        load.map(begun -> List.of(encodeTicket(begun, services))).stream().toList());
+        load.map(begun -> List.of(encodeTicket(begun, defaults, services))).stream().toList());
   }
 
   private Result recordChecksum(byte[] encoded, Transaction transaction, SessionState session) {
@@ -162,12 +173,14 @@ final class DirectLoads {
     }
   }
 
-  private static String encodeTicket(Load load, Services services) {
+  private static String encodeTicket(
+      Load load, Map<Integer, Expression> defaults, Services services) {
     LoadTicket ticket =
         new LoadTicket(
             load.getTarget(),
             services.membership().getWorkers().stream().map(WorkerStatus::address).toList(),
-            services.transport().issueToken(LoadWriter.getTokenScope(load.getTarget().loadId())));
+            services.transport().issueToken(LoadWriter.getTokenScope(load.getTarget().loadId())),
+            defaults);
     return encodeRecord(ticket);
   }
 }

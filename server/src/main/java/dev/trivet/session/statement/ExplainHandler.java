@@ -96,6 +96,6 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
   private List<ResultColumn> getColumns() {
     return List.of(
         new ResultColumn(
-            "QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT, -1));
+            "QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT, -1, null));
   }
 }

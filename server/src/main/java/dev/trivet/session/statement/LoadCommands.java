@@ -2,6 +2,7 @@ package dev.trivet.session.statement;
 
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.coordinator.transaction.LabeledLoads;
 import dev.trivet.coordinator.transaction.Load;
@@ -72,18 +73,22 @@ record LoadCommands(StatementContext context, QueryRecord record) {
       UnaryOperator<RowChecksum> addSource) {
     Optional<OpenLoad> load = openLoad(transaction, table);
     try (BatchReader rows = new QueryCommands(context, record).runQuery(query, load.orElse(null))) {
-      return loadRows(load, table, rows, addSource);
+      return loadRows(load, table, rows, UnaryOperator.identity(), addSource);
     }
   }
 
-  /** Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. */
+  /**
+   * Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. The
+   * checksum omits what {@code fillDefaults} adds, because a retry may get other values.
+   */
   long loadRows(
       Optional<OpenLoad> load,
       Table table,
       BatchReader rows,
+      UnaryOperator<Batch> fillDefaults,
       UnaryOperator<RowChecksum> addSource) {
     RowChecksum checksum =
-        load.map(open -> writeRows(open, table, rows))
+        load.map(open -> writeRows(open, table, rows, fillDefaults))
             .orElseGet(() -> RowChecksum.computeChecksum(table, rows, _ -> {}));
     SessionState session = context.getSession();
     recordRows(session, context.getLoadLabel(table), table, addSource.apply(checksum));
@@ -92,7 +97,8 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   }
 
   /** If this throws, the rollback of the transaction aborts the load. */
-  private RowChecksum writeRows(OpenLoad load, Table table, BatchReader rows) {
+  private RowChecksum writeRows(
+      OpenLoad load, Table table, BatchReader rows, UnaryOperator<Batch> fillDefaults) {
     record.setRowCount(0);
     LoadedRows sent = load.getWorkerRows();
     return sent != null
@@ -101,7 +107,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
             table,
             rows,
             batch -> {
-              load.writeRows(batch);
+              load.writeRows(fillDefaults.apply(batch));
               record.setRowCount(record.getRowCount() + batch.rowCount());
             });
   }

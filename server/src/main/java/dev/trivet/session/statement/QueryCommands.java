@@ -35,7 +35,8 @@ record QueryCommands(StatementContext context, QueryRecord record) {
                 ResultColumn.of(
                     query.names().get(i),
                     query.resultColumns().get(i).type(),
-                    query.declaredTypes().get(i)))
+                    query.declaredTypes().get(i),
+                    query.elementTypes().get(query.resultColumns().get(i))))
         .toList();
   }
 

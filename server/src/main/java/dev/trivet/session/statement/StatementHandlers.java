@@ -1,7 +1,6 @@
 package dev.trivet.session.statement;
 
 import dev.trivet.session.definition.AlterOwnerHandler;
-import dev.trivet.session.definition.AlterTableHandler;
 import dev.trivet.session.definition.AlterUserHandler;
 import dev.trivet.session.definition.CommentHandler;
 import dev.trivet.session.definition.CreateSchemaHandler;
@@ -50,7 +49,8 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
       case Statement.Call call -> createCallHandler(call);
       case Statement.CreateTable create -> adapter.apply(new CreateTableHandler(create));
       case Statement.CreateView create -> adapter.apply(new CreateViewHandler(create));
-      case Statement.AlterTable alter -> adapter.apply(new AlterTableHandler(alter));
+      case Statement.AlterTable alter ->
+          new AlterTableHandler(alter, parsed.estimateRetainedBytes());
       case Statement.RenameRelation rename -> adapter.apply(new RenameRelationHandler(rename));
       case Statement.DropRelations drop -> adapter.apply(new DropRelationsHandler(drop));
       case Statement.CreateSchema create -> adapter.apply(new CreateSchemaHandler(create));

@@ -239,6 +239,7 @@ final class ViewRefresh {
         columns.stream().map(Column::name).toList(),
         query.allocator(),
         query.relationIds(),
+        Map.of(),
         null);
   }
 }

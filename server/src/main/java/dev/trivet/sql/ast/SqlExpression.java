@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A scalar expression as written. Special syntax such as EXTRACT or LIKE is a call. */
 public sealed interface SqlExpression {
+  /** The name of the call that stands for {@code (row).field}, with the field as a string. */
+  String FIELD_SELECTION = "field selection";
+
   int position();
 
   /** A constant. {@code text} has no quotes or escapes. */

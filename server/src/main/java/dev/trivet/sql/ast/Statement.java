@@ -50,7 +50,7 @@ public sealed interface Statement {
   /** One column of an UPDATE's SET clause. */
   record Assignment(String columnName, SqlExpression value) {}
 
-  /** ALTER TABLE or ALTER MATERIALIZED VIEW that changes columns. */
+  /** ALTER TABLE or ALTER MATERIALIZED VIEW that changes columns, keys or the distribution. */
   record AlterTable(
       ObjectKind kind, QualifiedName table, boolean ifExists, List<Alteration> alterations)
       implements Statement {}
@@ -277,13 +277,20 @@ public sealed interface Statement {
       boolean cascade) {}
 
   /** One entry of the column list of CREATE TABLE. */
-  sealed interface TableElement {}
+  sealed interface TableElement permits ColumnDefinition, LikeTable, KeyDefinition {}
 
-  /** One column. */
-  record ColumnDefinition(String name, TypeName type, boolean notNull) implements TableElement {}
+  /** One column, with the text of its default and the keys that are written after it. */
+  record ColumnDefinition(
+      String name,
+      TypeName type,
+      boolean notNull,
+      @Nullable String defaultSql,
+      List<KeyDefinition> keys)
+      implements TableElement {}
 
   /** LIKE, which stands for the columns of {@code table}. */
-  record LikeTable(QualifiedName table) implements TableElement {}
+  record LikeTable(QualifiedName table, boolean copiesDefaults, boolean copiesKeys)
+      implements TableElement {}
 
   /**
    * The DISTRIBUTED and SORTED BY clauses.

@@ -15,7 +15,7 @@ public final class ArrayLiteralParser {
   private int index;
 
   /** {@code position} is that of the array in the statement, for errors. */
-  ArrayLiteralParser(String text, int position) {
+  public ArrayLiteralParser(String text, int position) {
     this.text = SqlWhitespace.stripText(text);
     this.position = position;
   }
@@ -26,7 +26,7 @@ public final class ArrayLiteralParser {
   }
 
   /** Passes each element to {@code consumer}, as a constant of type UNKNOWN. */
-  void parseElements(Consumer<Constant> consumer) {
+  public void parseElements(Consumer<Constant> consumer) {
     if (acceptSymbol('[')) {
       throw SqlException.unsupported("an array literal with bounds", position);
     }

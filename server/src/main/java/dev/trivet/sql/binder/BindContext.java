@@ -3,20 +3,26 @@ package dev.trivet.sql.binder;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.Casts;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -32,6 +38,8 @@ final class BindContext {
   private final Typing typing;
   private final PlanContext plans;
   private final Set<Long> relationIds = new HashSet<>();
+  private final Map<Expression, DataType> arrayElementTypes = new HashMap<>();
+  private final IdentityHashMap<SqlExpression, Column> setPositions = new IdentityHashMap<>();
   private final WrittenForms writtenForms = new WrittenForms();
   private final ExpressionMatcher matcher;
   private final List<Column> references = new ArrayList<>();
@@ -97,6 +105,16 @@ final class BindContext {
   /** Returns the modifiable list of the relation names bound so far, also those in views. */
   List<NameBinding> getNameBindings() {
     return nameBindings;
+  }
+
+  /** Returns the modifiable element types of the results of {@code array_agg}. */
+  Map<Expression, DataType> getArrayElementTypes() {
+    return arrayElementTypes;
+  }
+
+  /** Returns the modifiable position column of each call that {@link CatalogSetCalls} expanded. */
+  IdentityHashMap<SqlExpression, Column> getSetPositions() {
+    return setPositions;
   }
 
   NameResolver getResolver() {

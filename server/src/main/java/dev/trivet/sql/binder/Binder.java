@@ -3,6 +3,7 @@ package dev.trivet.sql.binder;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableConstraints;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
@@ -15,13 +16,18 @@ import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.planner.ErrorDeferral;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanProperties;
+import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /** Binds one statement, and returns no plan that needs a privilege which the session lacks. */
 public final class Binder {
@@ -174,6 +180,33 @@ public final class Binder {
     return bindRelation(binding -> new MergeActionBinder(binding, actions).bindNewRows());
   }
 
+  /** See {@link RewriteBinder#bindRows}. */
+  public BoundQuery bindRewrite(Table table, List<ColumnSource> sources, TableLayout layout) {
+    return bindRelation(binding -> new RewriteBinder(binding, table).bindRows(sources, layout));
+  }
+
+  /** See {@link RewriteBinder#bindFirstNull}. */
+  public BoundQuery bindFirstNull(Table table, ColumnSource source, ColumnLayout column) {
+    return bindRelation(binding -> new RewriteBinder(binding, table).bindFirstNull(source, column));
+  }
+
+  /** See {@link DefaultBinder#defineDefault}. */
+  public Optional<TableConstraints.ColumnDefault> defineDefault(String sql, ColumnLayout column) {
+    return DefaultBinder.defineDefault(context, sql, column);
+  }
+
+  /**
+   * Returns the defaults of those columns that have one and that are {@code isSelected}, by index.
+   */
+  public Map<Integer, Expression> bindDefaults(Table table, IntPredicate isSelected) {
+    DefaultBinder defaults = new DefaultBinder(context, table);
+    List<String> names = table.getColumnNames();
+    return table.getConstraints().defaults().keySet().stream()
+        .map(names::indexOf)
+        .filter(isSelected::test)
+        .collect(Collectors.toMap(index -> index, defaults::bindColumn));
+  }
+
   /** See {@link RowChangeBinder#bindWithdrawal}. */
   public BoundQuery bindWithdrawal(Table table, long labelId) {
     return bindRows(table, binder -> binder.bindWithdrawal(labelId));
@@ -251,6 +284,7 @@ public final class Binder {
         relation.names(),
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationIds()),
+        CatalogArrays.findElementTypes(context, root, relation.columns()),
         !context.getPlans().isGuarded()
                 && (context.getPlans().hasUnguardedSubquery()
                     || ErrorDeferral.isApplicable(relation.plan()))

@@ -5,6 +5,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param declaredTypes the type of each result column in PostgreSQL, which omits inferred modifiers
  * @param names the client's name for each result column
  * @param relationIds the tables and views that the text names directly, on which a view depends
+ * @param elementTypes of those result columns that hold the text of an array
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
  *     needs, runs slower plans in which it cannot
  */
@@ -26,4 +28,5 @@ public record BoundQuery(
     List<String> names,
     ColumnAllocator allocator,
     Set<Long> relationIds,
+    Map<Column, DataType> elementTypes,
     @Nullable GuardedRetry guardedQuery) {}

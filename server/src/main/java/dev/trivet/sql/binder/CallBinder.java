@@ -8,6 +8,7 @@ import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
@@ -24,6 +25,7 @@ import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -98,6 +100,10 @@ final class CallBinder {
       SqlExpression argument = new SqlExpression.Literal(LiteralKind.NULL, "", call.position());
       return bindAggregate(FunctionCall.of("max", List.of(argument), call.position()));
     }
+    Optional<Expression> catalogValue = bindCatalogArrayCall(call);
+    if (catalogValue.isPresent()) {
+      return catalogValue.get();
+    }
     if (UNSUPPORTED_FUNCTIONS.contains(name)) {
       throw SqlException.unsupported("function " + name, call.position());
     }
@@ -137,6 +143,43 @@ final class CallBinder {
         ? resolveScalarCall(
             name, arguments.stream().map(expressions::isolateIfVolatile).toList(), call.position())
         : result;
+  }
+
+  private Optional<Expression> bindCatalogArrayCall(FunctionCall call) {
+    Column setPosition = context.getSetPositions().get(call);
+    boolean isAggregate =
+        call.name().equals("array_agg")
+            && context.isCatalogRead()
+            && call.arguments().size() == 1
+            && call.window() == null
+            && !call.distinct()
+            && !call.withinGroup();
+    if (setPosition == null && !isAggregate && !call.name().equals(SqlExpression.FIELD_SELECTION)) {
+      return Optional.empty();
+    }
+    CatalogArrays arrays = new CatalogArrays(context, call.name(), call.position());
+    Expression operand = expressions.resolveUntyped(expressions.bind(call.arguments().getFirst()));
+    if (isAggregate) {
+      FunctionCall join =
+          new FunctionCall(
+              "string_agg",
+              call.arguments(),
+              false,
+              false,
+              call.order(),
+              false,
+              call.filter(),
+              null,
+              call.position());
+      return Optional.of(
+          arrays.aggregateElements(
+              operand,
+              text -> bindAggregate(join, List.of(text, Constant.ofString(DataType.TEXT, ",")))));
+    }
+    return Optional.of(
+        setPosition == null
+            ? arrays.bindField(operand, ((SqlExpression.Literal) call.arguments().getLast()).text())
+            : arrays.bindSetElement(call.name(), operand, setPosition));
   }
 
   private static int countVolatileCalls(List<Expression> operands) {
@@ -204,7 +247,12 @@ final class CallBinder {
               : "WITHIN GROUP is required for ordered-set aggregate " + name,
           call);
     }
-    List<Expression> arguments = expressions.bindAll(call.arguments());
+    return bindAggregate(call, expressions.bindAll(call.arguments()));
+  }
+
+  private Expression bindAggregate(FunctionCall call, List<Expression> directArguments) {
+    String name = call.name();
+    List<Expression> arguments = directArguments;
     // In PostgreSQL's order, which decides a shared parameter's type.
     List<OrderKey> withinGroup = call.withinGroup() ? bindOrder(call.order()) : null;
     Expression filter = bindFilter(call);

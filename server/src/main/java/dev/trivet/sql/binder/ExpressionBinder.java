@@ -18,6 +18,7 @@ import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -101,14 +102,15 @@ final class ExpressionBinder {
 
   /**
    * Binds all values of a row before it converts any, so that one target's type is not imposed on a
-   * parameter that another target also takes.
+   * parameter that another target also takes. {@code bindDefault} takes an index in {@code row}.
    */
-  List<Expression> bindForAssignment(List<SqlExpression> row, List<Column> targets) {
+  List<Expression> bindForAssignment(
+      List<SqlExpression> row, List<Column> targets, IntFunction<Expression> bindDefault) {
     List<Expression> values = new ArrayList<>(row.size());
     for (SqlExpression syntax : row) {
       values.add(
           syntax instanceof SqlExpression.DefaultValue
-              ? Constant.ofNull(targets.get(values.size()).type())
+              ? bindDefault.apply(values.size())
               : bindTextOperand(syntax));
     }
     for (int index = 0; index < row.size(); index++) {

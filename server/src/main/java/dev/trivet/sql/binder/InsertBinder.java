@@ -13,27 +13,36 @@ import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** Binds the rows of an INSERT to the columns of its table. */
 final class InsertBinder {
   private final BindContext context;
   private final Table table;
   private final Statement.Insert insert;
+  private final DefaultBinder defaults;
 
   InsertBinder(BindContext context, Table table, Statement.Insert insert) {
     this.context = context;
     this.table = table;
     this.insert = insert;
+    defaults = new DefaultBinder(context, table);
   }
 
-  /** Returns all the table's columns in order. One that the statement omits is NULL. */
+  /** Returns all the table's columns in order. One that the statement omits has its default. */
   Relation bindRows() {
     List<Integer> targets = TableDefinitions.findColumnIndexes(table, insert.columnNames());
     List<ColumnLayout> layouts = table.layout().columns();
-    Relation source = bindSource(targets.stream().map(layouts::get).toList());
+    Relation source = bindSource(targets);
     checkColumnCount(source.columns().size(), targets.size());
     List<Expression> values = new ArrayList<>();
-    layouts.forEach(layout -> values.add(Constant.ofNull(layout.type())));
+    Set<Integer> assigned = Set.copyOf(targets.subList(0, source.columns().size()));
+    for (int index = 0; index < layouts.size(); index++) {
+      values.add(
+          assigned.contains(index)
+              ? Constant.ofNull(layouts.get(index).type())
+              : defaults.bindColumn(index));
+    }
     for (int index = 0; index < source.columns().size(); index++) {
       ColumnLayout target = layouts.get(targets.get(index));
       values.set(
@@ -47,7 +56,7 @@ final class InsertBinder {
     return Relation.of(builder.getPlan(), columns, table.getColumnNames());
   }
 
-  private Relation bindSource(List<ColumnLayout> targets) {
+  private Relation bindSource(List<Integer> targets) {
     Query query = insert.query();
     if (!(query.body() instanceof QueryBody.ValueRows values && query.equals(Query.of(values)))) {
       return new QueryBinder(context).bindQuery(query, Scope.EMPTY);
@@ -56,9 +65,11 @@ final class InsertBinder {
     checkColumnCount(columnCount, targets.size());
     List<Column> columns =
         targets.subList(0, columnCount).stream()
+            .map(table.layout().columns()::get)
             .map(target -> context.getPlans().allocate(target.name(), target.type()))
             .toList();
-    return new ValuesBinder(context, Scope.EMPTY).bindForAssignment(values, columns);
+    return new ValuesBinder(context, Scope.EMPTY)
+        .bindForAssignment(values, columns, index -> defaults.bindColumn(targets.get(index)));
   }
 
   private void checkColumnCount(int valueCount, int targetCount) {

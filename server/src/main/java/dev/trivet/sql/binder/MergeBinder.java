@@ -124,14 +124,17 @@ final class MergeBinder {
         indexes.size(),
         !insert.columnNames().isEmpty(),
         merge.table().position());
+    DefaultBinder defaults = new DefaultBinder(context, table);
     List<Expression> assigned =
         new ExpressionBinder(context, scope, "VALUES")
             .bindForAssignment(
-                insert.values(), indexes.stream().map(target.columns()::get).toList());
+                insert.values(),
+                indexes.stream().map(target.columns()::get).toList(),
+                index -> defaults.bindColumn(indexes.get(index)));
     List<Expression> values = new ArrayList<>();
-    getTableColumns().forEach(column -> values.add(Constant.ofNull(column.type())));
-    for (int index = 0; index < assigned.size(); index++) {
-      values.set(indexes.get(index), assigned.get(index));
+    for (int column = 0; column < getTableColumns().size(); column++) {
+      int index = indexes.subList(0, assigned.size()).indexOf(column);
+      values.add(index < 0 ? defaults.bindColumn(column) : assigned.get(index));
     }
     return values;
   }

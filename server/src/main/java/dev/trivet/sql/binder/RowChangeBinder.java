@@ -146,7 +146,10 @@ record RowChangeBinder(BindContext context, Table table) {
         new ExpressionBinder(context, scope, "UPDATE")
             .bindForAssignment(
                 assignments.stream().map(Statement.Assignment::value).toList(),
-                assignedIndexes.stream().map(target.columns()::get).toList())
+                assignedIndexes.stream().map(target.columns()::get).toList(),
+                index ->
+                    new DefaultBinder(context, table)
+                        .bindColumn(List.copyOf(assignedIndexes).get(index)))
             .iterator();
     assignedIndexes.forEach(index -> values.set(index, assignedValues.next()));
     return values;

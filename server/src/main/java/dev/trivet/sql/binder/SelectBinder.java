@@ -57,6 +57,7 @@ final class SelectBinder {
     if (parameterizedKeys != null) {
       addParameterizedKeys(parameterizedKeys);
     }
+    boolean hasSetCalls = CatalogSetCalls.expandCalls(context, block.items(), scope, builder);
     SelectList list = SelectList.bind(context, block.items(), createBinder("SELECT"));
     if (block.where() != null) {
       builder.addFilter(new ExpressionBinder(context, scope, "WHERE").bindCondition(block.where()));
@@ -102,6 +103,9 @@ final class SelectBinder {
             || !calls.aggregates().isEmpty()
             || !calls.groupings().isEmpty();
     if (isGrouped || !calls.windows().isEmpty()) {
+      if (hasSetCalls) {
+        throw SqlException.unsupported("a set-returning function beside aggregates or windows", 0);
+      }
       context.getTyping().getBarriers().addAggregatingBlock(block);
     }
     List<Expression> keys = new ArrayList<>(distinctKeys);

@@ -9,6 +9,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
+import dev.trivet.sql.ast.KeyDefinition;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.storage.table.TableLayout;
@@ -33,6 +34,7 @@ public final class TableDefinitions {
     for (Statement.TableElement element : create.columns()) {
       switch (element) {
         case Statement.ColumnDefinition column -> columns.add(defineColumn(column));
+        case KeyDefinition _ -> {}
         case Statement.LikeTable like -> {
           copied = resolveTable.apply(like.table()).layout();
           columns.addAll(copied.columns());
@@ -42,7 +44,7 @@ public final class TableDefinitions {
     TableDefinition definition =
         createDefinition(create.table(), List.copyOf(columns), create.placement());
     return copied != null
-            && create.columns().size() == 1
+            && columns.size() == copied.columns().size()
             && create.placement().equals(Statement.Placement.DEFAULT)
         ? new TableDefinition(definition.name(), copied)
         : definition;
@@ -73,6 +75,16 @@ public final class TableDefinitions {
       columns.add(new ColumnLayout(columnNames.get(columns.size()), type, false));
     }
     return createDefinition(table, columns, placement);
+  }
+
+  /** Returns the layout of {@code table} with the distribution of {@code placement}. */
+  public static TableLayout redistribute(Table table, Statement.Placement placement) {
+    TableLayout layout =
+        createDefinition(
+                new QualifiedName(null, table.name(), 0), table.layout().columns(), placement)
+            .layout();
+    return new TableLayout(
+        layout.columns(), layout.distribution(), layout.keyIndexes(), table.layout().sortIndex());
   }
 
   /** Returns the index of each column that INSERT or COPY lists, or all if it lists none. */

@@ -103,10 +103,7 @@ final class TableFunctions {
         listValues(
             IntStream.rangeClosed(1, CatalogArrays.MAX_ELEMENT_COUNT)
                 .mapToObj(
-                    index ->
-                        catalog.bindCall(
-                            "array_subscript",
-                            List.of(column, Constant.ofLong(DataType.INTEGER, index))))
+                    index -> catalog.bindElement(column, Constant.ofLong(DataType.INTEGER, index)))
                 .toList());
     Expression exists = Conditions.negate(Conditions.isNull(elements.columns().getFirst()));
     return Relation.of(new PlanNode.Filter(elements.plan(), exists));

@@ -14,6 +14,7 @@ import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Binds a VALUES list. */
@@ -39,10 +40,11 @@ final class ValuesBinder {
   }
 
   /** Converts each value to the type of its target column by itself, as INSERT does. */
-  Relation bindForAssignment(QueryBody.ValueRows values, List<Column> targets) {
+  Relation bindForAssignment(
+      QueryBody.ValueRows values, List<Column> targets, IntFunction<Expression> bindDefault) {
     List<List<Expression>> rows = new ArrayList<>(values.rows().size());
     for (List<SqlExpression> row : values.rows()) {
-      rows.add(expressions.bindForAssignment(row, targets));
+      rows.add(expressions.bindForAssignment(row, targets, bindDefault));
     }
     return createRelation(targets, rows);
   }

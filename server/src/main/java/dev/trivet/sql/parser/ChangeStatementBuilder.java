@@ -6,17 +6,14 @@ import static dev.trivet.sql.parser.Tokens.getQualifiedName;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
-import dev.trivet.sql.ast.Alteration;
 import dev.trivet.sql.ast.MergeClause;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
 import dev.trivet.sql.parser.PostgresParser.AssignmentContext;
-import dev.trivet.sql.parser.PostgresParser.ColumnChangeContext;
 import dev.trivet.sql.parser.PostgresParser.MergeClauseContext;
 import dev.trivet.sql.parser.PostgresParser.MergeInsertContext;
 import dev.trivet.sql.parser.PostgresParser.QueryContext;
-import dev.trivet.sql.parser.PostgresParser.RenamingContext;
 import dev.trivet.sql.parser.PostgresParser.RowChangeContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,8 +61,8 @@ final class ChangeStatementBuilder {
         getQualifiedName(alter.qualifiedName()),
         alter.ifExists() != null,
         alter.renaming() == null
-            ? alter.columnChange().stream().map(ChangeStatementBuilder::buildColumnChange).toList()
-            : List.of(buildRenaming(alter.renaming())));
+            ? alter.alteration().stream().map(TableElementBuilder::buildAlteration).toList()
+            : List.of(TableElementBuilder.buildRenaming(alter.renaming())));
   }
 
   private static List<MergeClause> buildMergeClauses(
@@ -129,18 +126,5 @@ final class ChangeStatementBuilder {
     }
     return IntStream.range(0, names.size())
         .mapToObj(index -> new Statement.Assignment(names.get(index), row.fields().get(index)));
-  }
-
-  private static Alteration buildColumnChange(ColumnChangeContext change) {
-    return change.columnDefinition() == null
-        ? new Alteration.DropColumn(
-            getName(change.identifier()), change.ifExists() != null, change.cascade != null)
-        : new Alteration.AddColumn(
-            StatementBuilder.buildColumn(change.columnDefinition()), change.ifNotExists() != null);
-  }
-
-  private static Alteration buildRenaming(RenamingContext renaming) {
-    return new Alteration.RenameColumn(
-        getName(renaming.oldName), Tokens.getTruncatedName(renaming.newName));
   }
 }

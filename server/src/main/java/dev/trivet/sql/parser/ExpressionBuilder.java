@@ -263,7 +263,13 @@ final class ExpressionBuilder {
       case SubqueryContext subquery -> buildSubquery(subquery.query());
       case ParenthesizedContext list -> {
         if (list.field != null) {
-          yield new SqlExpression.Unsupported("field selection", position);
+          yield SqlExpression.FunctionCall.of(
+              SqlExpression.FIELD_SELECTION,
+              List.of(
+                  build(list.expressions().expression(0)),
+                  new SqlExpression.Literal(
+                      SqlExpression.LiteralKind.STRING, Tokens.getName(list.field), position)),
+              position);
         }
         List<SqlExpression> fields = buildAll(list.expressions());
         yield fields.size() == 1 ? fields.getFirst() : new SqlExpression.Row(fields, position);

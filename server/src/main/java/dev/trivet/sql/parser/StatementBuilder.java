@@ -10,14 +10,13 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.Statement;
-import dev.trivet.sql.ast.Statement.DistributionKind;
 import dev.trivet.sql.parser.PostgresParser.AccessContext;
 import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
 import dev.trivet.sql.parser.PostgresParser.AnalyzeContext;
-import dev.trivet.sql.parser.PostgresParser.ColumnDefinitionContext;
 import dev.trivet.sql.parser.PostgresParser.CopyFromContext;
 import dev.trivet.sql.parser.PostgresParser.CopyOptionsContext;
 import dev.trivet.sql.parser.PostgresParser.CopyToContext;
@@ -40,7 +39,6 @@ import dev.trivet.sql.parser.PostgresParser.SelectStatementContext;
 import dev.trivet.sql.parser.PostgresParser.SessionContext;
 import dev.trivet.sql.parser.PostgresParser.StatementContext;
 import dev.trivet.sql.parser.PostgresParser.StringContext;
-import dev.trivet.sql.parser.PostgresParser.TableElementContext;
 import dev.trivet.sql.parser.PostgresParser.TruncateContext;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,13 +66,15 @@ final class StatementBuilder {
           new Statement.Insert(
               getQualifiedName(insert.qualifiedName()),
               getNames(insert.nameList()),
-              buildQuery(insert.query()));
+              insert.query() == null
+                  ? createDefaultRow(getPosition(insert))
+                  : buildQuery(insert.query()));
       case CreateTableContext create ->
           new Statement.CreateTable(
               SchemaStatementBuilder.buildNewName(create),
               create.ifNotExists() != null,
-              create.tableElement().stream().map(StatementBuilder::buildElement).toList(),
-              buildPlacement(create.placement()),
+              create.tableElement().stream().map(TableElementBuilder::buildElement).toList(),
+              TableElementBuilder.buildPlacement(create.placement()),
               SchemaStatementBuilder.buildCommitAction(create.onCommit()));
       case CreateTableAsContext create -> buildCreateTableAs(create);
       case CreateViewContext create -> buildCreateView(create, create.replace != null);
@@ -144,6 +144,15 @@ final class StatementBuilder {
     return value.NUMBER() != null ? value.getText() : getName(value);
   }
 
+  /**
+   * DEFAULT VALUES is VALUES (DEFAULT), after which the omitted columns take their defaults too.
+   */
+  private static Query createDefaultRow(int position) {
+    return Query.of(
+        new QueryBody.ValueRows(
+            List.of(List.of(new SqlExpression.DefaultValue(position))), position));
+  }
+
   private static Statement buildCreateTableAs(CreateTableAsContext create) {
     Query query = buildQuery(create.query());
     if (create.noData != null) {
@@ -176,30 +185,7 @@ final class StatementBuilder {
     if (before.getChildCount() > 0 && after.getChildCount() > 0) {
       throw Tokens.createSyntaxError(after.getStart());
     }
-    return buildPlacement(before.getChildCount() > 0 ? before : after);
-  }
-
-  private static Statement.TableElement buildElement(TableElementContext element) {
-    return element.columnDefinition() == null
-        ? new Statement.LikeTable(getQualifiedName(element.qualifiedName()))
-        : buildColumn(element.columnDefinition());
-  }
-
-  static Statement.ColumnDefinition buildColumn(ColumnDefinitionContext column) {
-    column.collation().forEach(TypeBuilder::checkCollation);
-    return new Statement.ColumnDefinition(
-        getName(column.identifier()), TypeBuilder.build(column.typeName()), column.notNull != null);
-  }
-
-  private static Statement.Placement buildPlacement(PlacementContext placement) {
-    DistributionKind kind = DistributionKind.HASH;
-    if (placement.replicated != null) {
-      kind = DistributionKind.REPLICATED;
-    } else if (placement.random != null) {
-      kind = DistributionKind.RANDOM;
-    }
-    return new Statement.Placement(
-        kind, getNames(placement.nameList()), Tokens.getOptionalName(placement.sortColumn));
+    return TableElementBuilder.buildPlacement(before.getChildCount() > 0 ? before : after);
   }
 
   private static Statement buildDrop(DropRelationContext drop) {

@@ -40,11 +40,12 @@ final class UnsupportedSyntax {
   /** Matches from the rejected token or one shortly before it. Group 1 is the feature's name. */
   private static final Pattern CLAUSE =
       Pattern.compile(
-          "(WITH RECURSIVE|TABLESAMPLE|RETURNING|ON CONFLICT|OVERLAPS|VARIADIC|DEFAULT VALUES"
+          "(WITH RECURSIVE|TABLESAMPLE|RETURNING|ON CONFLICT|OVERLAPS|VARIADIC"
               + "|CURRENT OF|GRANTED BY"
               + "|ON (?:ALL )?(?:SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE)S?"
-              + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|PRIMARY KEY|FOREIGN KEY|REFERENCES"
-              + "|UNIQUE|CHECK|CONSTRAINT|GENERATED|INHERITS|TABLESPACE|OVERRIDING"
+              + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|USING INDEX|EXCLUDE USING"
+              + "|NULLS (?:NOT )?DISTINCT|ALTER CONSTRAINT|SET (?:STATISTICS|STORAGE|COMPRESSION)"
+              + "|CHECK|GENERATED|INHERITS|TABLESPACE|OVERRIDING"
               + "|PARTITION (?:OF|BY (?:RANGE|LIST|HASH))|EXCLUDE (?:CURRENT ROW|GROUP|TIES|NO OTHERS)"
               + "|ROWS FROM|(?:FROM|TO) PROGRAM|SCROLL|WITH (?:CASCADED |LOCAL )?CHECK OPTION"
               + "|IS (?:NOT )?(?:NORMALIZED|DOCUMENT)|BIT VARYING|VALID UNTIL|CONNECTION LIMIT)\\b.*",
@@ -101,9 +102,8 @@ final class UnsupportedSyntax {
     boolean hasWith = opening.startsWith("WITH");
     return Optional.ofNullable(
         switch (Tokens.getKeyword(offending)) {
-          case "default" -> definesTable ? "a column DEFAULT" : null;
-          case "alter",
-              "attach",
+          case "include" -> definesTable ? "a key with INCLUDE" : null;
+          case "attach",
               "cluster",
               "detach",
               "disable",
@@ -119,6 +119,8 @@ final class UnsupportedSyntax {
                   : null;
           case "create", "grant" ->
               opening.startsWith("CREATE SCHEMA") ? "a statement inside CREATE SCHEMA" : null;
+          case "logged", "unlogged", "without" ->
+              altersTable ? "this form of ALTER TABLE ... SET" : null;
           case "with" -> definesTable ? "a storage parameter list" : null;
           case "into" -> hasWith || opening.startsWith("SELECT") ? "SELECT INTO" : null;
           case "insert" -> hasWith ? "WITH in a data-modifying statement" : null;

@@ -1,0 +1,77 @@
+package dev.trivet.sql.binder;
+
+import dev.trivet.columnar.DataType;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.JoinType;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.ast.QueryBody;
+import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.sql.ast.SqlExpression.FunctionCall;
+import dev.trivet.sql.planner.PlanBuilder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Expands the set-returning calls with which clients read the columns of keys from {@code
+ * pg_catalog}. Each input row is repeated for each position of its longest array.
+ */
+final class CatalogSetCalls {
+  private static final Set<String> FUNCTIONS =
+      Set.of("unnest", "generate_subscripts", "_pg_expandarray");
+
+  private CatalogSetCalls() {}
+
+  /**
+   * Joins the positions to {@code builder} if {@code items} have such calls, and returns whether.
+   */
+  static boolean expandCalls(
+      BindContext context, List<QueryBody.SelectItem> items, Scope scope, PlanBuilder builder) {
+    if (!context.isCatalogRead() || scope.unreachable()) {
+      return false;
+    }
+    Map<FunctionCall, Expression> arrays = new LinkedHashMap<>();
+    for (QueryBody.SelectItem item : items) {
+      if (unwrapField(item.expression()) instanceof FunctionCall call
+          && FUNCTIONS.contains(call.name())
+          && !call.arguments().isEmpty()
+          && call.arguments().getFirst() instanceof SqlExpression.ColumnName name
+          && CatalogArrays.hasIntegerElements(scope.resolveColumn(name))) {
+        arrays.put(call, scope.resolveColumn(name));
+      }
+    }
+    if (arrays.isEmpty()) {
+      return false;
+    }
+    Column position = context.getPlans().allocate("position", DataType.INTEGER);
+    List<List<Expression>> positions =
+        IntStream.rangeClosed(1, CatalogArrays.MAX_ELEMENT_COUNT)
+            .mapToObj(number -> List.<Expression>of(Constant.ofLong(DataType.INTEGER, number)))
+            .toList();
+    builder.addJoin(
+        JoinType.INNER, new PlanNode.Values(List.of(position), positions), Constant.TRUE);
+    CatalogArrays catalog = new CatalogArrays(context, "a set-returning function", 0);
+    List<Expression> lengths =
+        arrays.values().stream()
+            .map(
+                array ->
+                    catalog.bindCall(
+                        "array_length", List.of(array, positions.getFirst().getFirst())))
+            .toList();
+    Typing typing = context.getTyping();
+    builder.addFilter(typing.resolveCall("<=", position, typing.resolveCall("greatest", lengths)));
+    arrays.keySet().forEach(call -> context.getSetPositions().put(call, position));
+    return true;
+  }
+
+  private static SqlExpression unwrapField(SqlExpression expression) {
+    return expression instanceof FunctionCall call
+            && call.name().equals(SqlExpression.FIELD_SELECTION)
+        ? call.arguments().getFirst()
+        : expression;
+  }
+}
