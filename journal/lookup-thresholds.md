@@ -1,7 +1,5 @@
 # Top-N thresholds for remote lookups
 
-**Status.** Not in the product. Commit 17dab8d7 has it. It can change the plan of any join below a limited sort, and only q11 was timed.
-
 ## Problem
 
 q11 is the slowest query in both layouts. Its [threshold](top-threshold.md) can drop nearly all rows before the last lookup, but

@@ -51,6 +51,29 @@ final class KeyBounder {
         : bound;
   }
 
+  /** Returns the length of the interval of {@code definition}, over that of its domain. */
+  double estimateUndeterminedFraction(Expression definition) {
+    Interval interval = findInterval(definition);
+    if (hidesNull && key.nullsFirst()) {
+      return 1;
+    }
+    Domain domain = inferDomain(definition);
+    return ((double) inferAtMidpoints(interval.upper).maximum()
+            - (double) inferAtMidpoints(interval.lower).minimum()
+            + 1)
+        / ((double) domain.maximum() - (double) domain.minimum() + 1);
+  }
+
+  private Domain inferAtMidpoints(Expression expression) {
+    return Domains.infer(
+        expression,
+        column -> {
+          Domain domain = inferDomain(column);
+          long midpoint = domain.minimum() + ((domain.maximum() - domain.minimum()) >>> 1);
+          return Domain.ofRange(false, midpoint, midpoint);
+        });
+  }
+
   private Interval findInterval(Expression expression) {
     if (expression instanceof Constant
         || (expression instanceof Column column && knownColumns.contains(column))) {

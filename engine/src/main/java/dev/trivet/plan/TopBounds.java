@@ -28,9 +28,15 @@ import org.jspecify.annotations.Nullable;
  * @param source the input of the sort, whose keys set the threshold
  * @param bounds for {@code source} and some nodes below it, by identity, the key that comes first
  *     in sort order among those that an output row can still get
+ * @param exchangeBounds the same for the rows of exchanges, by identifier, also where the bound has
+ *     not changed
  */
 public record TopBounds(
-    PlanNode source, SortKey key, int limit, IdentityHashMap<PlanNode, Expression> bounds) {
+    PlanNode source,
+    SortKey key,
+    int limit,
+    IdentityHashMap<PlanNode, Expression> bounds,
+    Map<Integer, Expression> exchangeBounds) {
   private static final int MAX_LIMIT = 10_000;
 
   /** Returns the bounds for the lowest limited sort on the probe pipeline of {@code root}. */
@@ -41,13 +47,35 @@ public record TopBounds(
             : Optional.empty();
     return lower.or(
         () ->
-            switch (root) {
-              case TopFilter top -> derive(top.input(), top.key(), top.limit());
-              case Sort sort
-                  when !sort.keys().isEmpty() && sort.limit() <= MAX_LIMIT - sort.offset() ->
-                  derive(sort.input(), sort.keys().getFirst(), sort.offset() + sort.limit());
-              default -> Optional.empty();
-            });
+            findKey(root).flatMap(key -> derive(root.children().getFirst(), key, getLimit(root))));
+  }
+
+  /** Returns the first key of {@code node}, if it is a limited sort that can have a threshold. */
+  public static Optional<SortKey> findKey(PlanNode node) {
+    Optional<SortKey> key =
+        switch (node) {
+          case TopFilter top -> Optional.of(top.key());
+          case Sort sort when sort.limit() <= MAX_LIMIT - sort.offset() ->
+              sort.keys().stream().findFirst();
+          default -> Optional.empty();
+        };
+    return key.filter(
+        first ->
+            first.column().type().isOrderedLong()
+                && getLimit(node) >= 1
+                && getLimit(node) <= MAX_LIMIT);
+  }
+
+  /**
+   * Returns the fraction of the range of {@code key} that a typical row can still reach, given its
+   * {@code knownColumns}. It is 1 if they give no bound.
+   *
+   * @param domains those of the columns of {@code definition}, which computes the key
+   */
+  public static double estimateUndeterminedFraction(
+      SortKey key, Expression definition, Map<Column, Domain> domains, List<Column> knownColumns) {
+    return new KeyBounder(key, domains, Map.of(), knownColumns)
+        .estimateUndeterminedFraction(definition);
   }
 
   /** Returns whether rows may be dropped at or below {@code node}. */
@@ -55,10 +83,11 @@ public record TopBounds(
     return bounds.containsKey(node) || node.children().stream().anyMatch(this::affects);
   }
 
+  private static long getLimit(PlanNode node) {
+    return node instanceof Sort sort ? sort.offset() + sort.limit() : ((TopFilter) node).limit();
+  }
+
   private static Optional<TopBounds> derive(PlanNode source, SortKey key, long limit) {
-    if (limit < 1 || limit > MAX_LIMIT || !key.column().type().isOrderedLong()) {
-      return Optional.empty();
-    }
     List<PlanNode> pipeline = new ArrayList<>();
     Map<Column, Domain> columnDomains = new HashMap<>();
     Map<Column, Expression> definitions = new HashMap<>();
@@ -75,6 +104,7 @@ public record TopBounds(
       }
     }
     IdentityHashMap<PlanNode, Expression> bounds = new IdentityHashMap<>();
+    Map<Integer, Expression> exchangeBounds = new HashMap<>();
     Expression previous = null;
     for (PlanNode node : pipeline.reversed()) {
       Expression bound =
@@ -82,12 +112,15 @@ public record TopBounds(
       if (bound != null && !bound.equals(previous) && !(node instanceof Project)) {
         bounds.put(node, bound);
       }
+      if (bound != null && node instanceof Exchange exchange) {
+        exchangeBounds.put(exchange.id(), bound);
+      }
       previous = bound;
     }
     // With no bound below the sort, the tasks gain too little from sharing a threshold.
     return bounds.isEmpty() || (pipeline.size() == 1 && !(source instanceof PlanNode.Scan))
         ? Optional.empty()
-        : Optional.of(new TopBounds(source, key, (int) limit, bounds));
+        : Optional.of(new TopBounds(source, key, (int) limit, bounds, exchangeBounds));
   }
 
   /** Returns the input from which dropping a row drops only that row's own outputs. */

@@ -102,9 +102,24 @@ class ReportPlanTest {
   }
 
   @Test
+  void joinThatNarrowsTheSortKeyComesFirst() {
+    TestPlanner planner = SILTMARK.withRandomLayout().withSetting("disk_rate_factor", "100");
+    assertThat(findFirstLookup(planner)).contains("lot_id");
+    assertThat(findFirstLookup(planner.withSetting("disabled_optimizations", "top_thresholds")))
+        .contains("basket_id");
+  }
+
+  @Test
   void colocatedFilterDoesNotHideAFanOut() {
     OptimizedPlan plan = planFile(SILTMARK, "reports/d24");
     assertThat(plan.prediction().rowCounts().values()).allMatch(rowCount -> rowCount < 310e6);
+  }
+
+  private static String findFirstLookup(TestPlanner planner) {
+    return Explain.toText(planner.planQuery(11), null).stream()
+        .filter(line -> line.contains("Remote lookup by"))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static List<String> getLargeRepartitionKeys(OptimizedPlan plan, Exchange exchange) {

@@ -8,6 +8,7 @@ import dev.trivet.plan.OperatorMetric;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -123,6 +124,41 @@ class RemoteLookupTest {
   void returnsTheRowsOfARepartitionedJoin(String sql) throws SQLException {
     assertRowsOfARepartitionedJoin(sql, "Remote lookup by");
     assertRowsOfARepartitionedJoin(useRandomTables(sql), " in stripes");
+  }
+
+  /** Small batches let a threshold form while rows are pending. */
+  @Test
+  void prunesPendingRowsByTheTopThreshold() throws SQLException {
+    Random random = new Random(Long.getLong("trivet.fuzz.seed", 1));
+    List<String> keys =
+        List.of(
+            "f.store * i.cost + p.price",
+            "f.item_id - p.price",
+            "i.id + i.cost",
+            "f.basket",
+            "f.store");
+    List<String> settings = List.of(REMOTE, REMOTE, REMOTE_IN_RANGES, REMOTE + UNPLANNED_SPILL);
+    for (int trial = 0; trial < 12; trial++) {
+      String sql =
+          """
+          SELECT %s, f.wide, f.note, i.color, p.price FROM facts f %s JOIN items i ON i.id = f.item_id
+            JOIN prices p ON (p.store, p.week) = (f.store, f.week) ORDER BY 1 %s NULLS %s, 2 LIMIT %d
+          """
+              .formatted(
+                  keys.get(trial % keys.size()),
+                  random.nextInt(3) == 0 ? "LEFT" : "",
+                  random.nextBoolean() ? "ASC" : "DESC",
+                  random.nextInt(3) == 0 ? "FIRST" : "LAST",
+                  1 + random.nextInt(60));
+      try (SqlClient remote = new SqlClient(cluster.connect());
+          SqlClient reference = new SqlClient(cluster.connect())) {
+        remote.execute(settings.get(trial % settings.size()) + "SET trivet.batch_row_count = 256");
+        reference.execute(REPARTITION + "SET trivet.disabled_optimizations = top_thresholds");
+        assertThat(remote.selectRows(random.nextBoolean() ? sql : useRandomTables(sql)))
+            .as(sql)
+            .isEqualTo(reference.selectRows(sql));
+      }
+    }
   }
 
   /** Keys that are NULL or outside the stripes must still meet in the build side's operators. */

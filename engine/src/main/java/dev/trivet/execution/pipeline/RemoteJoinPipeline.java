@@ -16,6 +16,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The probe of a join with {@link Routing.Lookup}, for one task or range.
@@ -41,8 +43,6 @@ final class RemoteJoinPipeline implements Pipeline {
   private static final int JOINED_ROWS_ID_OFFSET = 1 << 19;
 
   private static final double SHARED_BUDGET_FRACTION = 0.4;
-  private static final double EARLY_REQUESTS_PER_OWNER = 0.25;
-  private static final double LAST_LOOKUP_EARLY_REQUESTS_PER_OWNER = 1.5;
 
   private final FragmentExecutor executor;
   private final Join join;
@@ -124,31 +124,26 @@ final class RemoteJoinPipeline implements Pipeline {
     long maxPoolBytes =
         spec.getRouting().maxPoolBytes() / executor.getLocalTaskCount() / executor.getLaneCount();
     double budgetFraction = feedsRepartition() ? SHARED_BUDGET_FRACTION : 1;
-    var lane =
-        new LookupSender.Lane(
-            scope.task, executor.layout, budgetFraction, maxPoolBytes, countEarlyRequests());
+    var lane = new LookupSender.Lane(scope.task, executor.layout, budgetFraction, maxPoolBytes);
     UnaryOperator<BatchSink> senderFactory =
-        sink -> LookupSender.create(spec, lane, requests, executor.context, sink);
+        sink -> LookupSender.create(spec, lane, createTopLimit(), requests, executor.context, sink);
     profileExchange(sinks -> input.run(LaneSinks.wrapEach(sinks, senderFactory)))
         .run(LaneSinks.wrapEach(outputs, sink -> new ReplyJoiner(spec, sink)));
   }
 
-  /** A top-N threshold rises only with rows that reach the sort. */
-  private int countEarlyRequests() {
+  /** Returns one lane's view of the limited sort that bounds the probe rows, or null. */
+  private LookupSender.@Nullable TopLimit createTopLimit() {
     TopThreshold threshold = executor.analysis.getThreshold();
-    if (threshold == null || !threshold.bounds.affects(exchange)) {
-      return 0;
+    Expression bound =
+        threshold == null ? null : threshold.bounds.exchangeBounds().get(exchange.id());
+    if (threshold == null || bound == null) {
+      return null;
     }
-    // An earlier lookup emits all its rows while the last one is still filling.
-    boolean isLastLookup =
-        Plans.listProbePath(threshold.bounds.source()).stream()
-            .filter(node -> node instanceof Join other && other.isRemote())
-            .limit(1)
-            .allMatch(node -> ((Join) node).id() == join.id());
-    return (int)
-        Math.ceil(
-            executor.getTaskCount()
-                * (isLastLookup ? LAST_LOOKUP_EARLY_REQUESTS_PER_OWNER : EARLY_REQUESTS_PER_OWNER));
+    var filter = new ThresholdFilter(threshold, bound, exchange.outputs(), /* isNullable= */ true);
+    int laneLimit = threshold.bounds.limit() / executor.getTaskCount() / executor.getLaneCount();
+    return spec.retainsColumns(filter.getColumnIndexes())
+        ? new LookupSender.TopLimit(filter, laneLimit)
+        : null;
   }
 
   /** Such an exchange asks for its buffers only when a window is full and can no longer yield. */

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.FlagSelector;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.execution.remote.ScoreFilter;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.expression.kernel.CompiledExpression;
@@ -15,7 +16,7 @@ import dev.trivet.storage.scan.ScanFilter;
 import java.util.List;
 
 /** Drops the rows whose bound is below a {@link TopThreshold}. A NULL bound always passes. */
-final class ThresholdFilter implements ScanFilter {
+final class ThresholdFilter implements ScanFilter, ScoreFilter {
   /** After this many accepted pages in a row, only one page in as many is tested by arithmetic. */
   private static final int PAGE_TEST_INTERVAL = 16;
 
@@ -96,6 +97,27 @@ final class ThresholdFilter implements ScanFilter {
       selection[row] = row;
     }
     return rowCount;
+  }
+
+  @Override
+  public boolean hasThreshold() {
+    return threshold.getThreshold() > Long.MIN_VALUE;
+  }
+
+  @Override
+  public ScoredRow findBestRow(Batch input) {
+    LongVector bounds = (LongVector) evaluator.evaluate(input);
+    long[] values = bounds.values();
+    long mask = threshold.getScoreMask();
+    long bestScore = Long.MIN_VALUE;
+    int bestRow = 0;
+    for (int row = 0, rowCount = input.rowCount(); row < rowCount; row++) {
+      if ((values[row] ^ mask) > bestScore && !bounds.isNull(row)) {
+        bestScore = values[row] ^ mask;
+        bestRow = row;
+      }
+    }
+    return new ScoredRow(bestRow, bestScore);
   }
 
   @Override

@@ -38,14 +38,11 @@ public final class LookupSender implements BatchSink {
    *
    * @param budgetFraction the most of the exchange buffers for the join on this worker
    * @param maxPoolBytes the most of the pool for the lane
-   * @param earlyRequestCount how many requests to send after only one batch of rows each
    */
-  public record Lane(
-      int task,
-      TaskLayout layout,
-      double budgetFraction,
-      long maxPoolBytes,
-      int earlyRequestCount) {}
+  public record Lane(int task, TaskLayout layout, double budgetFraction, long maxPoolBytes) {}
+
+  /** A limited sort above the lookup. {@code laneLimit} is one lane's share of its limit. */
+  public record TopLimit(ScoreFilter filter, int laneLimit) {}
 
   /** {@code replyIndexes} has the index of each row's key in the reply. */
   private record OpenRequest(BlockPartitions.Run rows, char[] replyIndexes) {}
@@ -61,20 +58,21 @@ public final class LookupSender implements BatchSink {
   private final RowPacker pendingPacker;
   private final RowPacker keyPacker;
   private final BlockPartitions pendingRows;
+  private final @Nullable PendingRowPruner pruner;
   private final ReplyCodec replyCodec;
   private final KeySetCodec codec = new KeySetCodec();
   private final ByteOutput output = new ByteOutput();
   private final Map<Integer, OpenRequest> openRequests = new HashMap<>();
   private int[] owners = new int[0];
   private long[] requestKeys = new long[0];
-  private int remainingEarlyRequestCount;
-  private long rowCountSinceEarlyRequest;
+
   private long replyBytes;
   private long reservedBytes;
 
   private LookupSender(
       LookupSpec spec,
       Lane lane,
+      @Nullable TopLimit limit,
       RequestExchange exchange,
       OperatorContext context,
       BatchSink downstream) {
@@ -93,7 +91,10 @@ public final class LookupSender implements BatchSink {
     keyPacker = new RowPacker(spec.keyLayout);
     pendingRows = new BlockPartitions(spec.pendingLayout, taskCount, context.getBatchRowCount());
     replyCodec = new ReplyCodec(spec);
-    remainingEarlyRequestCount = lane.earlyRequestCount;
+    pruner =
+        limit == null
+            ? null
+            : new PendingRowPruner(spec, limit, pendingRows, context.getBatchRowCount());
   }
 
   /**
@@ -102,12 +103,14 @@ public final class LookupSender implements BatchSink {
   public static BatchSink create(
       LookupSpec spec,
       Lane lane,
+      @Nullable TopLimit limit,
       RequestExchange exchange,
       OperatorContext context,
       BatchSink downstream) {
     // A request can exceed its key limit by one batch and two blocks.
     return new BatchSplitter(
-        KeySetCodec.MAX_KEY_COUNT / 4, new LookupSender(spec, lane, exchange, context, downstream));
+        KeySetCodec.MAX_KEY_COUNT / 4,
+        new LookupSender(spec, lane, limit, exchange, context, downstream));
   }
 
   @Override
@@ -122,11 +125,11 @@ public final class LookupSender implements BatchSink {
         sendRequest(owner);
       }
     }
-    rowCountSinceEarlyRequest += batch.rowCount();
-    if (remainingEarlyRequestCount > 0 && rowCountSinceEarlyRequest >= context.getBatchRowCount()) {
-      rowCountSinceEarlyRequest -= context.getBatchRowCount();
-      remainingEarlyRequestCount--;
-      var _ = trySendLargestRequest();
+    if (pruner != null && batch.rowCount() > 0) {
+      int owner = pruner.chooseEarlyOwner(batch, owners);
+      if (owner != EarlyRequestPolicy.NO_OWNER) {
+        sendRequest(owner);
+      }
     }
     while (client.hasReply() || openRequests.size() > taskCount) {
       emitReply();
@@ -186,6 +189,10 @@ public final class LookupSender implements BatchSink {
   }
 
   private void sendRequest(int owner) {
+    if (pruner != null) {
+      context.checkpoint();
+      pruner.pruneRows(owner);
+    }
     BlockPartitions.Run rows = pendingRows.takeRun(owner);
     int rowCount = rows.getRowCount();
     if (rowCount == 0) {
@@ -241,7 +248,10 @@ public final class LookupSender implements BatchSink {
     while (!tryResizeMemory()) {
       while (replyBytes < pendingRows.getTotalBytes() / ROW_BYTES_PER_REPLY_BYTE
           && trySendLargestRequest()) {}
-      emitReply();
+      // The threshold may have dropped all rows.
+      if (!openRequests.isEmpty()) {
+        emitReply();
+      }
     }
   }
 

@@ -130,6 +130,15 @@ public final class LookupSpec {
         && SplitLookup.supportsBuildSide(side);
   }
 
+  /** Returns whether a pending row has all probe columns at {@code indexes}. */
+  public boolean retainsColumns(int[] indexes) {
+    return Arrays.stream(indexes)
+        .allMatch(
+            index ->
+                IntStream.concat(Arrays.stream(keyIndexes), Arrays.stream(otherIndexes))
+                    .anyMatch(retained -> retained == index));
+  }
+
   public Routing.Lookup getRouting() {
     return routing;
   }

@@ -4,8 +4,6 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.RowUnpacker;
-import dev.trivet.columnar.Vector;
 import dev.trivet.execution.join.MatchSelector;
 import dev.trivet.execution.join.SplitLookup;
 import java.util.Arrays;
@@ -18,8 +16,7 @@ public final class ReplyJoiner implements BatchSink {
   private final BatchSink downstream;
   private final SplitLookup lookup;
   private final MatchSelector selector;
-  private final RowUnpacker keyUnpacker;
-  private final RowUnpacker otherUnpacker;
+  private final PendingRowUnpacker unpacker;
   private final int pendingColumnCount;
   private final BatchGatherer gatherer;
   private final long[][] buildWords;
@@ -30,8 +27,7 @@ public final class ReplyJoiner implements BatchSink {
     this.downstream = downstream;
     lookup = new SplitLookup(spec.joinSpec, downstream);
     selector = new MatchSelector(spec.joinSpec);
-    keyUnpacker = new RowUnpacker(spec.keyLayout);
-    otherUnpacker = new RowUnpacker(spec.pendingLayout);
+    unpacker = new PendingRowUnpacker(spec, _ -> true);
     pendingColumnCount = spec.pendingLayout.getPackedTypes().size();
     buildWords = new long[spec.buildRowCodec.layout().getWordCount()][];
     gatherer = new BatchGatherer(pendingColumnCount + buildWords.length);
@@ -42,7 +38,7 @@ public final class ReplyJoiner implements BatchSink {
     Batch kept = spec.keepsUnmatchedRows ? answered : retainMatches(answered);
     if (kept.rowCount() > 0) {
       Arrays.setAll(buildWords, word -> getBuildWords(kept, word));
-      lookup.emitRows(unpackRows(kept), buildWords);
+      lookup.emitRows(unpacker.unpackRows(kept), buildWords);
     }
   }
 
@@ -68,16 +64,5 @@ public final class ReplyJoiner implements BatchSink {
 
   private long[] getBuildWords(Batch answered, int word) {
     return ((LongVector) answered.getColumn(pendingColumnCount + word)).values();
-  }
-
-  private Batch unpackRows(Batch packed) {
-    Vector[] columns = new Vector[spec.probeColumnCount];
-    for (int field = 0; field < spec.keyIndexes.length; field++) {
-      columns[spec.keyIndexes[field]] = keyUnpacker.unpackField(packed, field);
-    }
-    for (int field = 0; field < spec.otherIndexes.length; field++) {
-      columns[spec.otherIndexes[field]] = otherUnpacker.unpackField(packed, field);
-    }
-    return new Batch(packed.rowCount(), columns);
   }
 }

@@ -37,6 +37,10 @@ public record RowSize(
     return rowCount * (columnCount * Long.BYTES + stringBytes + SORT_OVERHEAD_BYTES_PER_ROW);
   }
 
+  public RowSize multiplyRows(double factor) {
+    return withRowCount(rowCount * factor);
+  }
+
   public RowSize withRowCount(double newRowCount) {
     return new RowSize(newRowCount, columnCount, packedBits, stringBytes, stringCount);
   }

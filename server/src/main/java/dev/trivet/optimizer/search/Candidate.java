@@ -156,6 +156,10 @@ record Candidate(Step step, RowSize size, Distribution distribution, Cost cost, 
     return step instanceof Step.Transfer transfer ? transfer.input() : this;
   }
 
+  Candidate withSize(RowSize newSize) {
+    return new Candidate(step, newSize, distribution, cost, sourceIds);
+  }
+
   Candidate withDistribution(Distribution newDistribution) {
     return new Candidate(step, size, newDistribution, cost, sourceIds);
   }

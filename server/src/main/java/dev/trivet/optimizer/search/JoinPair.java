@@ -95,18 +95,20 @@ final class JoinPair {
 
   /**
    * Adds the candidates that build on the right set, or on the left one if {@code swapped}, to the
-   * result. Later operators can use a partitioning by one of {@code laterKeyIds}.
+   * result. Later operators can use a partitioning by one of {@code laterKeyIds}. A top-N threshold
+   * leaves {@code passFraction} of the probe rows, unless the join tracks the matches of its build
+   * rows.
    */
-  void offerCandidates(boolean swapped, List<BitSet> laterKeyIds) {
+  void offerCandidates(boolean swapped, List<BitSet> laterKeyIds, double passFraction) {
     Frontier leftFrontier = addComputedKeys(left, computedLeftKeys);
     Frontier rightFrontier = addComputedKeys(right, computedRightKeys);
     JoinProblem problem = createProblem(swapped);
+    Frontier probes = swapped ? rightFrontier : leftFrontier;
+    if (passFraction < 1 && !problem.type().tracksRightMatches()) {
+      probes = probes.map(probe -> probe.withSize(probe.size().multiplyRows(passFraction)));
+    }
     new JoinMethods(
-            context,
-            problem,
-            swapped ? rightFrontier : leftFrontier,
-            swapped ? leftFrontier : rightFrontier,
-            this::addResult)
+            context, problem, probes, swapped ? leftFrontier : rightFrontier, this::addResult)
         .offerAll(new SharedKeys(context).findKeySubsets(problem, laterKeyIds));
   }
 

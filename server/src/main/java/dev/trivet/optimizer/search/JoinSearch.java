@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -45,8 +46,16 @@ final class JoinSearch {
   private final JoinConnectivity connectivity;
   private final List<List<Column>> outputKeyLists;
 
+  /** See {@link ThresholdSelectivity}. */
+  private final LongToDoubleFunction passFractions;
+
   /** Later operators can use a partitioning by one of {@code outputKeyLists}. */
-  JoinSearch(SearchContext context, JoinEstimator estimator, List<List<Column>> outputKeyLists) {
+  JoinSearch(
+      SearchContext context,
+      JoinEstimator estimator,
+      List<List<Column>> outputKeyLists,
+      LongToDoubleFunction passFractions) {
+    this.passFractions = passFractions;
     this.outputKeyLists = outputKeyLists;
     this.context = context;
     this.estimator = estimator;
@@ -152,12 +161,12 @@ final class JoinSearch {
     JoinPair pair = new JoinPair(context, estimator, columns, left, right, result);
     boolean canBuildLeft = pair.canSwap() && permitsSides(right, left);
     if (canBuildLeft) {
-      pair.offerCandidates(true, laterKeyIds);
+      pair.offerCandidates(true, laterKeyIds, passFractions.applyAsDouble(right.mask()));
     }
     if (!canBuildLeft
         || permitsSides(left, right)
         || (graph.findDependentJoin(right.mask()) != null && allowsBushyShapes())) {
-      pair.offerCandidates(false, laterKeyIds);
+      pair.offerCandidates(false, laterKeyIds, passFractions.applyAsDouble(left.mask()));
     }
   }
 

@@ -1,7 +1,6 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.columnar.Field;
-import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.Prediction;
 import dev.trivet.optimizer.Prediction.Boundary;
 import dev.trivet.optimizer.Prediction.Segment;
@@ -182,10 +181,10 @@ final class PlanBuilder {
     state.nestedWork = state.nestedWork.add(writeWork.multiply(-1));
     addSegment(state, output, Segment.NO_JOIN, boundary);
     // Fragments that this one reads were added while it was built, so its id is known only now.
-    boolean usesThreshold =
-        context.usesRuntimeFilters() && context.settings().allows(Optimization.TOP_THRESHOLDS);
+
     Fragment fragment =
-        new Fragment(fragments.size(), root, residentFraction, mirrored, usesThreshold);
+        new Fragment(
+            fragments.size(), root, residentFraction, mirrored, context.usesTopThresholds());
     fragments.add(fragment);
 
     state.fragmentSegments.forEach(segment -> segments.add(segment.withFragmentId(fragment.id())));

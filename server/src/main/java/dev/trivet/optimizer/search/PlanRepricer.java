@@ -57,7 +57,7 @@ final class PlanRepricer {
         ? replaceCost(planned, planned.size(), input.cost().closePipeline(work, after.heldBytes()))
         : replaceCost(
             planned,
-            scaleRows(planned.size(), stateBytes > 0 ? 1 : ratio),
+            planned.size().multiplyRows(stateBytes > 0 ? 1 : ratio),
             input.cost().addStage(work, stateBytes));
   }
 
@@ -97,7 +97,7 @@ final class PlanRepricer {
         JoinCosts.createJoin(
             hasFilter ? context : contextWithoutFilters,
             problem.withOutput(
-                scaleRows(problem.outputSize(), outputRatio),
+                problem.outputSize().multiplyRows(outputRatio),
                 Math.min(1, problem.matchFraction() * outputRatio / probeRatio)),
             repriceSide(join.probe(), probeRatio),
             repriceSide(join.build(), computeRatio(problem, problem.buildMask())),
@@ -111,7 +111,7 @@ final class PlanRepricer {
     if (planned.step() instanceof Step.Transfer transfer) {
       return repriceTransfer(planned, transfer, repriceSide(transfer.input(), ratio));
     }
-    RowSize size = scaleRows(planned.size(), ratio);
+    RowSize size = planned.size().multiplyRows(ratio);
     return planned.step() instanceof Step.Materialize && isCommitted.test(planned.step())
         ? planned.reread(planned.step(), size)
         : replaceCost(planned, size, reprice(planned).cost());
@@ -125,9 +125,5 @@ final class PlanRepricer {
 
   private static Candidate replaceCost(Candidate planned, RowSize size, Cost cost) {
     return new Candidate(planned.step(), size, planned.distribution(), cost, planned.sourceIds());
-  }
-
-  private static RowSize scaleRows(RowSize size, double ratio) {
-    return size.withRowCount(size.rowCount() * ratio);
   }
 }

@@ -52,7 +52,7 @@ public final class PlanSearch {
     } else {
       best =
           planner
-              .plan(sort.input())
+              .planSortInput(sort)
               .map(candidate -> new SortPlanner(context).sortEachTask(candidate, sort))
               .getFastest();
     }

@@ -28,6 +28,8 @@ import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.PlanNode.Window;
+import dev.trivet.plan.SortKey;
+import dev.trivet.plan.TopBounds;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -56,6 +58,9 @@ final class RelationPlanner {
   /** The aggregates that eager aggregation created, which are not split again. */
   private final Set<Aggregate> eagerAggregates = Collections.newSetFromMap(new IdentityHashMap<>());
 
+  /** The first key of the limited sort that reads a node. */
+  private final IdentityHashMap<PlanNode, SortKey> thresholdKeys = new IdentityHashMap<>();
+
   RelationPlanner(SearchContext context, PlanBuilder builder) {
     this.context = context;
     this.builder = builder;
@@ -77,6 +82,12 @@ final class RelationPlanner {
     return planned.computeIfAbsent(keyLists, _ -> findCandidates(node, keyLists));
   }
 
+  /** Plans the input of a sort or top filter, whose threshold may drop probe rows. */
+  Frontier planSortInput(Unary sort) {
+    TopBounds.findKey(sort).ifPresent(key -> thresholdKeys.put(sort.input(), key));
+    return plan(sort.input());
+  }
+
   private Frontier findCandidates(PlanNode node, List<List<Column>> keyLists) {
     if (JoinGraph.isRoot(node)) {
       return planJoins(node, keyLists);
@@ -93,8 +104,9 @@ final class RelationPlanner {
       case Expand expand -> planProjections(expand, expand.projections(), plan(expand.input()));
       case Aggregate aggregate -> planAggregate(aggregate, keyLists);
       case Window window -> planWindow(window, keyLists);
-      case Sort sort -> plan(sort.input()).map(candidate -> sorts.planInnerSort(sort, candidate));
-      case TopFilter top -> plan(top.input()).map(candidate -> sorts.planTopFilter(top, candidate));
+      case Sort sort -> planSortInput(sort).map(candidate -> sorts.planInnerSort(sort, candidate));
+      case TopFilter top ->
+          planSortInput(top).map(candidate -> sorts.planTopFilter(top, candidate));
       case Union union ->
           new UnionPlanner(
                   context,
@@ -125,7 +137,12 @@ final class RelationPlanner {
                       new PageSkipping(context, scan, joins).estimateReadFraction(1L << index)))
               : plan(input, findInputKeyLists(joins, index, outputKeyLists)));
     }
-    JoinSearch search = new JoinSearch(context, joins, outputKeyLists);
+    JoinSearch search =
+        new JoinSearch(
+            context,
+            joins,
+            outputKeyLists,
+            ThresholdSelectivity.createFunction(context, root, thresholdKeys.get(root)));
     List<Expression> outputs = search.getOutputExpressions();
     return addProjections(
         search.search(inputs).frontier(),

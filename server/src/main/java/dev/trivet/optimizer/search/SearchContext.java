@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.search;
 
 import dev.trivet.optimizer.PlannerSettings;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.PlannerSettings.Switch;
 import dev.trivet.optimizer.cost.CostModel;
 import dev.trivet.optimizer.estimate.Estimator;
@@ -35,6 +36,10 @@ public record SearchContext(
 
   boolean usesRuntimeFilters() {
     return settings.runtimeFilters() == Switch.ON;
+  }
+
+  boolean usesTopThresholds() {
+    return usesRuntimeFilters() && settings.allows(Optimization.TOP_THRESHOLDS);
   }
 
   /** Returns the memory above which plans that use less of it are worth keeping. */
