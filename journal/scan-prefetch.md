@@ -78,3 +78,19 @@ computes them, so the machine's load hardly matters. The later builds also had o
 
 q03, q04, q06 and q10 read a range of dates, which is a separate piece of each bucket's column. Only another file layout
 can save those seeks.
+
+## Tasks that receive no rows
+
+A task discarded its waiting scans when its root pipeline had ended. If the last exchange went to few workers, the root pipeline
+of every other task ended at once, while its senders had just begun. So those tasks prefetched nothing, and read again what they had
+already requested. A test of [shared reads](shared-reads.md) showed it by a third read of some workers' chunks. Now the last of a task's
+pipelines discards the scans.
+
+40 workers with `siltmark-240`'s data and rates each, on 8 cores of a loaded machine, with the cache off. Mean of two runs in seconds,
+not alternated. The other queries changed by between -4 and +5%.
+
+| Query | Before | After |
+|---|---|---|
+| q04 | 1.09 | 0.99 |
+| q06 | 0.81 | 0.75 |
+| q10 | 0.45 | 0.40 |

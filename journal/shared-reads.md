@@ -1,8 +1,5 @@
 # Sharing disk reads between the scans of one query
 
-**Status.** Not in the product. Commit 8278bfb5 has it. Its test expects under 0.6 of the unshared bytes and gets 0.60 to 0.63, for an
-unknown cause.
-
 ## Problem
 
 q04 scans `sales` twice, and both scans need three of its columns. With the cache off it was 11% slower than in the release.
@@ -29,3 +26,10 @@ q04 on 24 workers with `siltmark-240`'s data and rates for each, cache off: 71.3
 
 On `siltmark-240`, keyed, in the runs of [lookup-thresholds.md](lookup-thresholds.md), it read 549 MB in place of 790. It took 2.66, 2.56 and 2.51 s
 against 2.79, 2.92 and 2.69 s. Those JVMs were still compiling, so CPU was the limit. It was not timed against the release again.
+
+## A test that depended on timing
+
+The first test expected under 0.6 of the bytes of separate reads, and got 0.53 to 0.83. Both sides varied. The baseline did because a
+probe side skips pages by its runtime filter only if it has not been prefetched. The shared side did because a
+[bug in prefetching](scan-prefetch.md#tasks-that-receive-no-rows) discarded a scan after it had used up its copies.
+The test now turns runtime filters off, counts requested bytes, and compares with one scan of the same columns.

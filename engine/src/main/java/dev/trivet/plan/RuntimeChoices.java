@@ -17,7 +17,8 @@ public record RuntimeChoices(Set<Choice> disabled, Set<Choice> forced) {
     ARRAY_TABLES,
     COMPACT_TABLES,
     LOOKUP_CHAINS,
-    PAYLOAD_DICTIONARIES;
+    PAYLOAD_DICTIONARIES,
+    SHARED_READS;
 
     /** Returns this choice's bit of {@link OperatorMetric#CHOICE_FLAGS}. */
     public long getFlag() {

@@ -39,6 +39,7 @@ import dev.trivet.storage.scan.ScanCounters;
 import dev.trivet.storage.scan.ScanRequest;
 import dev.trivet.storage.scan.ScanResources;
 import dev.trivet.storage.scan.SharedDeletions;
+import dev.trivet.storage.scan.SharedReads;
 import dev.trivet.storage.scan.TableScan;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
 import dev.trivet.storage.table.StorageMessages.CheckFiles;
@@ -71,6 +72,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's table data: it serves scans and the requests of {@code StorageMessages}. */
 public final class Storage implements AutoCloseable {
@@ -210,7 +212,7 @@ public final class Storage implements AutoCloseable {
   public ParallelScan startScan(
       ScanRequest request, int laneCount, ScanCounters counters, CompletableFuture<Void> diskLag) {
     ParallelScan scan =
-        planScan(request, laneCount, createReadAhead(request.account()), counters, diskLag);
+        planScan(request, laneCount, createReadAhead(request.account(), null), counters, diskLag);
     scan.startReads();
     return scan;
   }
@@ -226,8 +228,8 @@ public final class Storage implements AutoCloseable {
         request, laneCount, scanResources.withNewDeletions(), readAhead, counters, diskLag);
   }
 
-  public ReadAhead createReadAhead(IoAccount account) {
-    return new ReadAhead(scanResources, account);
+  public ReadAhead createReadAhead(IoAccount account, @Nullable SharedReads sharedReads) {
+    return new ReadAhead(scanResources, account, sharedReads);
   }
 
   /** See {@link ColumnClustering#isClustered}. */

@@ -13,8 +13,10 @@ import dev.trivet.storage.scan.ReadAhead;
 import dev.trivet.storage.scan.ScanCounters;
 import dev.trivet.storage.scan.ScanFilter;
 import dev.trivet.storage.scan.ScanRequest;
+import dev.trivet.storage.scan.SharedReads;
 import dev.trivet.storage.table.TableVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -24,11 +26,12 @@ record AttemptTables(
     Storage storage,
     FragmentProfiler profiler,
     int batchRowCount,
-    CompletableFuture<Void> diskLag)
+    CompletableFuture<Void> diskLag,
+    Map<Long, SharedReads> sharedReadsByTableId)
     implements FragmentTables {
   @Override
-  public ReadAhead createReadAhead() {
-    return storage.createReadAhead(attempt.account);
+  public ReadAhead createReadAhead(Scan scan) {
+    return storage.createReadAhead(attempt.account, sharedReadsByTableId.get(scan.tableId()));
   }
 
   @Override
@@ -48,7 +51,7 @@ record AttemptTables(
         storage.planScan(
             createRequest(scan, buckets, filters, 0),
             1,
-            createReadAhead(),
+            storage.createReadAhead(attempt.account, null),
             new ScanCounters(),
             diskLag);
     pages.startReads();

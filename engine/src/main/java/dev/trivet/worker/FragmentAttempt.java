@@ -32,6 +32,7 @@ import dev.trivet.node.StoredOutputs;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.storage.scan.SharedReads;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ final class FragmentAttempt implements FragmentInputs {
   private final MemoryPool grant;
   private final FragmentExchanges exchanges;
   private final @Nullable AttemptCheckpoints checkpoints;
+  private volatile Map<Long, SharedReads> sharedReadsByTableId = Map.of();
 
   FragmentAttempt(FragmentService worker, WorkerQuery query, RunFragment request) {
     this.worker = worker;
@@ -107,6 +109,9 @@ final class FragmentAttempt implements FragmentInputs {
       ThreadScope threads = query.beginAttempt(request.attemptId(), end, monitoring);
       worker.preemptor.addAttempt(
           new MemoryPreemptor.Attempt(request.queryId(), query::getPriority, grant, threads::fail));
+      sharedReadsByTableId =
+          RepeatedScans.createSharedReads(
+              request.fragment().root(), context, worker.sizing.getReadAheadBytes());
       FragmentExecutor executor =
           new FragmentExecutor(
               analysis,
@@ -141,7 +146,12 @@ final class FragmentAttempt implements FragmentInputs {
   @Override
   public FragmentTables getTables() {
     return new AttemptTables(
-        this, worker.storage, analysis.getProfiler(), batchRowCount, monitoring.diskLag);
+        this,
+        worker.storage,
+        analysis.getProfiler(),
+        batchRowCount,
+        monitoring.diskLag,
+        sharedReadsByTableId);
   }
 
   @Override

@@ -147,6 +147,8 @@ public record PlannerSettings(
     LOOKUP_CHAINS,
     /** Emitting the strings of a small join table as dictionary codes. */
     PAYLOAD_DICTIONARIES,
+    /** Reading the chunks that several scans of a fragment need from the disks once. */
+    SHARED_READS,
     /** Buffering the input of an aggregate or window, to process it in cache-sized partitions. */
     RADIX_PARTITIONS,
     /** Computing a window's aggregates of whole partitions without a sort. */

@@ -106,7 +106,7 @@ public final class FragmentExecutor {
       fork(() -> scheduler.prefetchScans(inputs.getTables()));
     }
     pipeline.run(taskOutputs.apply(scope.task));
-    scheduler.discardScans();
+    scheduler.endPipeline();
   }
 
   OperatorProfiler getProfiler(PlanNode node) {
@@ -256,7 +256,13 @@ public final class FragmentExecutor {
   /** Sends the rows of {@code input} through exchange {@code id}, which belongs to {@code node}. */
   Pipeline exchangeRows(PlanNode node, int id, Scope scope, Pipeline input) {
     return sinks -> {
-      fork(getProfiler(node).sinkMeter, () -> input.run(inputs.openSenders(id, scope.task)));
+      scope.scanScheduler.beginPipeline();
+      fork(
+          getProfiler(node).sinkMeter,
+          () -> {
+            input.run(inputs.openSenders(id, scope.task));
+            scope.scanScheduler.endPipeline();
+          });
       drainReaders(
           inputs.openReceivers(id, scope.task),
           scope.getRanges().orderStage(node, scope.rangeIndex, sinks));

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A fragment's access to a worker's stored tables. */
 public interface FragmentTables {
-  ReadAhead createReadAhead();
+  ReadAhead createReadAhead(Scan scan);
 
   /** Plans the reads of {@code scan}. Disks serve the fragment's lowest {@code readOrder} first. */
   ParallelScan planScan(

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class ScanScheduler {
   private final Queue<ScanPipeline> waitingScans = new ConcurrentLinkedQueue<>();
   private final AtomicInteger scanCount = new AtomicInteger();
+
+  /** Includes the task's root pipeline from the start. */
+  private final AtomicInteger runningPipelineCount = new AtomicInteger(1);
+
   private final IdentityHashMap<Scan, ScanSeries> seriesByNode = new IdentityHashMap<>();
   private volatile @Nullable PruningPredictor predictor;
   private volatile CompletableFuture<Void> stateChange = new CompletableFuture<>();
@@ -32,7 +36,7 @@ final class ScanScheduler {
   }
 
   synchronized ScanSeries getSeries(Scan scan) {
-    return seriesByNode.computeIfAbsent(scan, _ -> new ScanSeries());
+    return seriesByNode.computeIfAbsent(scan, ScanSeries::new);
   }
 
   /** Returns the position of {@code scan} in the order of need, from 1. */
@@ -69,6 +73,21 @@ final class ScanScheduler {
       } else if (!prefetchNextScan()) {
         Futures.await(change);
       }
+    }
+  }
+
+  /**
+   * Records the start of an exchange's sender. On a task that receives no rows, it outlasts the
+   * pipeline that started it.
+   */
+  void beginPipeline() {
+    runningPipelineCount.incrementAndGet();
+  }
+
+  /** Records the end of the root pipeline or of a sender. The last one discards the scans. */
+  void endPipeline() {
+    if (runningPipelineCount.decrementAndGet() == 0) {
+      discardScans();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.trivet.execution.pipeline;
 
+import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.storage.scan.ReadAhead;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,11 +15,16 @@ final class ScanSeries {
   /** In the order of need. */
   final Deque<ScanPipeline> unplannedScans = new ArrayDeque<>();
 
+  private final Scan scan;
   private @Nullable ReadAhead readAhead;
+
+  ScanSeries(Scan scan) {
+    this.scan = scan;
+  }
 
   ReadAhead getReadAhead(FragmentTables tables) {
     if (readAhead == null) {
-      readAhead = tables.createReadAhead();
+      readAhead = tables.createReadAhead(scan);
     }
     return readAhead;
   }

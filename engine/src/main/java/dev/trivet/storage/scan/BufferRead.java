@@ -44,8 +44,9 @@ final class BufferRead {
     length = offset;
   }
 
-  /** Without {@code files}, it avoids the local disks. */
-  void startRead(@Nullable StripedFileReader files, int readOrder) {
+  /** Without {@code files}, it avoids the local disks. Only local reads are shared. */
+  void startRead(
+      @Nullable StripedFileReader files, int readOrder, @Nullable SharedReads sharedReads) {
     resources.buffers().addQueuedBytes(length);
     var _ = buffer.whenComplete((_, _) -> resources.buffers().addQueuedBytes(-length));
     Section first = slices.getFirst().section.local();
@@ -59,13 +60,19 @@ final class BufferRead {
     CompletableFuture<Void> read =
         files.readAsync(first.file(), ranges, destination, account, readOrder);
     localRead = read;
+    // The copies come first, because the scan recycles the buffer once it has been decoded.
+    CompletableFuture<Void> copied =
+        sharedReads == null ? read : shareSlices(sharedReads, read, destination);
     var _ =
-        read.whenComplete(
+        copied.whenComplete(
             (_, error) -> {
               if (error == null) {
                 buffer.complete(destination);
               } else if (!buffer.isDone()) {
-                startRemoteRead(read.isCancelled() ? null : error);
+                startRemoteRead(
+                    read.isCancelled() || !read.isCompletedExceptionally()
+                        ? null
+                        : read.exceptionNow());
               }
             });
   }
@@ -104,6 +111,21 @@ final class BufferRead {
     if (buffer.state() == CompletableFuture.State.SUCCESS) {
       resources.buffers().recycleBuffer(buffer.resultNow());
     }
+  }
+
+  /** Returns a future that completes like {@code read}, after each copy has its outcome. */
+  private CompletableFuture<Void> shareSlices(
+      SharedReads sharedReads, CompletableFuture<Void> read, byte[] destination) {
+    List<CompletableFuture<Void>> outcomes = new ArrayList<>(List.of(read));
+    for (SliceRead slice : slices) {
+      SharedReads.Copy copy = sharedReads.offerCopy(slice);
+      if (copy != null) {
+        outcomes.add(
+            read.thenRun(() -> copy.publishBytes(destination, slice.getSourceOffset()))
+                .whenComplete((_, _) -> copy.abandonCopy()));
+      }
+    }
+    return CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
   }
 
   private void startRemoteRead(@Nullable Throwable localError) {

@@ -1,5 +1,7 @@
 package dev.trivet.storage.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskRates;
@@ -44,6 +46,7 @@ public final class ReadAhead {
 
   private final ScanResources resources;
   private final IoAccount account;
+  private final @Nullable SharedReads sharedReads;
   private final long maxGapBytes;
   private final long efficientRunBytes;
 
@@ -61,6 +64,12 @@ public final class ReadAhead {
   private boolean hasDiskLag;
 
   public ReadAhead(ScanResources resources, IoAccount account) {
+    this(resources, account, null);
+  }
+
+  /** {@code sharedReads} is null unless other scans of the attempt read the same table. */
+  public ReadAhead(ScanResources resources, IoAccount account, @Nullable SharedReads sharedReads) {
+    this.sharedReads = sharedReads;
     this.resources = resources;
     this.account = account;
     List<Disk> disks = resources.disks();
@@ -158,6 +167,7 @@ public final class ReadAhead {
       if (slice.isPending) {
         takeSlice(slice);
       }
+      slice.releaseSharedCopy();
       BufferRead read = slice.getSource();
       if (read != null && read.releaseSlice() && reads.remove(read)) {
         setHeldBytes(heldBytes - read.length);
@@ -211,23 +221,50 @@ public final class ReadAhead {
         first.length, Math.min(efficientRunBytes, (long) (first.budgetFraction * limitBytes)));
   }
 
+  /** Two scans that start a run at once must not both miss the other's copies. */
   private void startRun(SliceRead first, long maxRunBytes, StripedFileReader files) {
+    Object lock = sharedReads == null ? this : sharedReads;
+    synchronized (lock) {
+      claimOrReadSlices(first, maxRunBytes, files);
+    }
+  }
+
+  private void claimOrReadSlices(SliceRead first, long maxRunBytes, StripedFileReader files) {
     List<SliceRead> slices = new ArrayList<>();
     long runBytes = 0;
     long bufferBytes = 0;
     SliceRead next = first;
     do {
-      if (!slices.isEmpty() && bufferBytes + next.length > resources.buffers().getMaxLength()) {
-        startBuffer(slices, first.readOrder, files);
-        slices = new ArrayList<>();
-        bufferBytes = 0;
+      if (!tryClaimCopy(next)) {
+        if (!slices.isEmpty() && bufferBytes + next.length > resources.buffers().getMaxLength()) {
+          startBuffer(slices, first.readOrder, files);
+          slices = new ArrayList<>();
+          bufferBytes = 0;
+        }
+        slices.add(next);
+        bufferBytes += next.length;
       }
-      slices.add(next);
       runBytes += next.length;
-      bufferBytes += next.length;
       next = takeSlice(next);
     } while (next != null && next.isPending && runBytes + next.length <= maxRunBytes);
-    startBuffer(slices, first.readOrder, files);
+    if (!slices.isEmpty()) {
+      startBuffer(slices, first.readOrder, files);
+    }
+  }
+
+  private boolean tryClaimCopy(SliceRead slice) {
+    SharedReads.Copy copy = sharedReads == null ? null : sharedReads.claimCopy(slice);
+    if (copy != null) {
+      slice.setSharedCopy(copy, () -> startUnsharedRead(slice));
+    }
+    return copy != null;
+  }
+
+  private synchronized BufferRead startUnsharedRead(SliceRead slice) {
+    try (StripedFileReader files = new StripedFileReader()) {
+      startBuffer(List.of(slice), slice.readOrder, files);
+    }
+    return requireNonNull(slice.getSource());
   }
 
   private void startBuffer(List<SliceRead> slices, int readOrder, StripedFileReader files) {
@@ -235,7 +272,7 @@ public final class ReadAhead {
     reads.add(read);
     setHeldBytes(heldBytes + read.length);
     boolean isShort = plannedBytes < SHORT_SCAN_RUN_FRACTION * efficientRunBytes;
-    read.startRead(hasDiskLag ? null : files, isShort ? 0 : readOrder);
+    read.startRead(hasDiskLag ? null : files, isShort ? 0 : readOrder, sharedReads);
   }
 
   private void setHeldBytes(long bytes) {

@@ -7,9 +7,14 @@ import dev.trivet.storage.format.ChunkBlocks;
 import dev.trivet.storage.repair.SectionLocation;
 import dev.trivet.storage.scan.BufferCache.ChunkKey;
 import dev.trivet.storage.scan.ScanSections.ScanSection;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A slice that a scan needs: found in the cache, or else a part of a {@link BufferRead}. */
+/**
+ * A slice that a scan needs: found in the cache, shared with another scan, or else a part of a
+ * {@link BufferRead}.
+ */
 final class SliceRead {
   final ScanSection section;
   final Slice slice;
@@ -32,6 +37,10 @@ final class SliceRead {
   private @Nullable ChunkBlocks blocks;
   private volatile @Nullable BufferRead source;
   private int sourceOffset;
+
+  private volatile @Nullable SharedSource sharedSource;
+
+  private record SharedSource(SharedReads.Copy copy, Supplier<BufferRead> fallback) {}
 
   SliceRead(ScanSection section, Slice slice, @Nullable BufferCache cache) {
     this.section = section;
@@ -66,6 +75,25 @@ final class SliceRead {
     sourceOffset = offset;
   }
 
+  /** Takes the blocks from {@code copy}. {@code fallback} starts only if that has none. */
+  void setSharedCopy(SharedReads.Copy copy, Supplier<BufferRead> fallback) {
+    sharedSource = new SharedSource(copy, fallback);
+  }
+
+  void releaseSharedCopy() {
+    SharedSource shared = sharedSource;
+    sharedSource = null;
+    if (shared != null) {
+      shared.copy.releaseUse();
+    }
+  }
+
+  /** Returns the index of the slice's column in the table, or -1 if it was dropped. */
+  int findTableColumn() {
+    List<Integer> storedIndexes = section.load().columns().indexes();
+    return storedIndexes == null ? slice.column() : storedIndexes.indexOf(slice.column());
+  }
+
   @Nullable BufferRead getSource() {
     return source;
   }
@@ -73,7 +101,9 @@ final class SliceRead {
   /** Waits for the blocks. The first lane that asks verifies them. */
   synchronized ChunkBlocks awaitBlocks() {
     if (blocks == null) {
-      blocks = requireNonNull(source).awaitBlocks(this);
+      SharedSource shared = sharedSource;
+      blocks =
+          shared == null ? requireNonNull(source).awaitBlocks(this) : awaitSharedBlocks(shared);
       if (cache != null) {
         cache.addBlocks(createKey(), slice.getChunk(), blocks);
       }
@@ -81,7 +111,12 @@ final class SliceRead {
     return blocks;
   }
 
-  private ChunkKey createKey() {
+  private ChunkBlocks awaitSharedBlocks(SharedSource shared) {
+    ChunkBlocks copied = shared.copy.awaitBlocks();
+    return copied != null ? copied : shared.fallback.get().awaitBlocks(this);
+  }
+
+  ChunkKey createKey() {
     SectionLocation location = section.location();
     return new ChunkKey(
         location.loadId(), location.bucket(), slice.rowGroup().getNumber(), slice.column());

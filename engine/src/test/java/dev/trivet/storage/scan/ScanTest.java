@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -221,7 +222,7 @@ class ScanTest {
       disk.setRates(new DiskRates(rate, (double) StorageCluster.SEEK_BYTES / rate));
     }
     ScanRequest whole = createScan(table, new int[] {ID, ITEM, CODE}, List.of(), 2048, false);
-    ReadAhead readAhead = node.storage().createReadAhead(whole.account());
+    ReadAhead readAhead = node.storage().createReadAhead(whole.account(), null);
     List<ScanRequest> requests = new ArrayList<>();
     List<ParallelScan> scans = new ArrayList<>();
     for (int bucket : whole.buckets()) {
@@ -252,6 +253,50 @@ class ScanTest {
           .isNotEmpty()
           .isEqualTo(cluster.scanRows("a", requests.get(index)));
     }
+  }
+
+  @Test
+  void secondScanUsesTheCopiesOfTheFirstAndReleasesThem() {
+    AtomicLong copyBytes = new AtomicLong();
+    SharedReads sharedReads = new SharedReads(_ -> 2, bytes -> copyBytes.getAndSet(bytes) >= 0);
+    ScanRequest request = createScan(table, new int[] {ID, ITEM, CODE}, List.of(), 2048, false);
+    List<List<Object>> expectedRows = readRows(planSharedScan(request, sharedReads), request);
+    assertThat(copyBytes).hasPositiveValue();
+    WorkMeter meter = new WorkMeter();
+    meter.runTask(
+        () ->
+            assertThat(readRows(planSharedScan(request, sharedReads), request))
+                .hasSize(ROW_COUNT)
+                .isEqualTo(expectedRows));
+    assertThat(meter.getReadBytes()).isZero();
+    assertThat(copyBytes).hasValue(0);
+  }
+
+  /** The low rate leaves most reads of the first scan pending when it is discarded. */
+  @Test
+  void scanReadsTheSlicesWhoseSharedReadWasCanceled() {
+    SharedReads sharedReads = new SharedReads(_ -> 2, _ -> true);
+    ScanRequest request = createScan(table, new int[] {ID, ITEM, CODE}, List.of(), 2048, false);
+    List<List<Object>> expectedRows = cluster.scanRows("b", request);
+    ParallelScan first = planSharedScan(request, sharedReads);
+    ParallelScan second = planSharedScan(request, sharedReads);
+    List<Disk> disks = cluster.getNode("b").disks();
+    disks.forEach(disk -> disk.getThrottle().setRate(100_000));
+    first.startReads();
+    second.startReads();
+    first.discard();
+    disks.forEach(disk -> disk.getThrottle().setRate(TokenBucket.UNLIMITED));
+    assertThat(readRows(second, request)).isEqualTo(expectedRows);
+  }
+
+  private static ParallelScan planSharedScan(ScanRequest request, SharedReads sharedReads) {
+    Storage storage = cluster.getNode("b").storage();
+    ReadAhead readAhead = storage.createReadAhead(request.account(), sharedReads);
+    return storage.planScan(request, 1, readAhead, new ScanCounters(), new CompletableFuture<>());
+  }
+
+  private static List<List<Object>> readRows(ParallelScan scan, ScanRequest request) {
+    return StorageCluster.readRows(scan.openReaders(List.of(List.of())).getFirst(), request);
   }
 
   @Test
