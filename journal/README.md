@@ -147,6 +147,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [Regular expressions](regular-expressions.md)
 - [MERGE, and the catalog that dbt reads](merge-statement.md)
 - [Reusing results while sales arrive](result-reuse.md)
+- [Recursive queries and samples](recursion-and-samples.md)
 - [Materialized views](materialized-views.md)
 
 ## Clients and files

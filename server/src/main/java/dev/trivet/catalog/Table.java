@@ -111,6 +111,13 @@ public record Table(
     return withProperties(properties.withConstraints(constraints));
   }
 
+  /** Returns this table with statistics that cover its hidden columns, for planning only. */
+  public Table withHiddenStatistics() {
+    return statistics.columns().size() > layout.columns().size()
+        ? this
+        : withLoads(loads, statistics.withHiddenColumns(loads.size()));
+  }
+
   public long getRowCount() {
     return loads.stream().mapToLong(StoredLoad::getLiveRowCount).sum();
   }

@@ -15,9 +15,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.sql.binder.BoundQuery;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,16 +61,7 @@ public record QueryEnvironment(
 
   /** The statement's profile shows its last plan that scans a table. */
   QueryResult runPlan(PlanNode plan, List<Column> columns, CatalogSnapshot snapshot) {
-    BoundQuery query =
-        new BoundQuery(
-            plan,
-            columns,
-            Column.getTypes(columns),
-            columns.stream().map(Column::name).toList(),
-            request.query().allocator(),
-            Set.of(),
-            Map.of(),
-            null);
+    BoundQuery query = request.query().withPlan(plan, columns);
     return runner.apply(
         request
             .withSnapshot(snapshot)

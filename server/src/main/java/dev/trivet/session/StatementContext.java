@@ -33,6 +33,7 @@ import dev.trivet.sql.binder.ViewAnalyzer;
 import dev.trivet.sql.binder.VirtualTables;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -46,6 +47,7 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   private final SettingAssignments assignments = new SettingAssignments();
   private final MemoryReservation workingMemory;
   private final PastTables pastTables;
+  private Set<Long> hiddenReadTableIds = new HashSet<>();
   private @Nullable CatalogSnapshot snapshot;
   private @Nullable AccessControl access;
   private boolean hasUnversionedRead;
@@ -102,9 +104,24 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return pastTables.openTable(table, micros);
   }
 
-  /** Returns {@link #getSnapshot} with the past tables that the statement's queries scan. */
+  @Override
+  public void markHiddenColumnRead(long tableId) {
+    hiddenReadTableIds.add(tableId);
+  }
+
+  /** Returns {@link #getSnapshot} with the past tables and hidden columns that its queries scan. */
   public CatalogSnapshot getQuerySnapshot() {
-    return pastTables.extendSnapshot(getSnapshot());
+    CatalogSnapshot extended = pastTables.extendSnapshot(getSnapshot());
+    if (hiddenReadTableIds.isEmpty()) {
+      return extended;
+    }
+    List<Table> tables =
+        extended.getTables().stream()
+            .filter(table -> hiddenReadTableIds.contains(table.id()))
+            .map(Table::withHiddenStatistics)
+            .map(table -> table.withLoads(table.loads(), table.statistics().withSampleAddresses()))
+            .toList();
+    return extended.withState(extended.getState().replaceTables(tables, List.of()), () -> {});
   }
 
   /** Has the statement take a new snapshot, unless the transaction has only one. */
@@ -133,6 +150,7 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     StatementContext copy = new StatementContext(session, parameters, workingMemory, pastTables);
     copy.snapshot = new CatalogSnapshot(state, () -> {});
     copy.access = newAccess;
+    copy.hiddenReadTableIds = hiddenReadTableIds;
     return copy;
   }
 
@@ -327,9 +345,14 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return analyzeView(() -> createBinder().getViewTypes(view));
   }
 
-  /** Checks no privilege, and has no effect on this statement's settings. */
+  /**
+   * Checks no privilege, and has no effect on this statement's settings. Returns nothing unless the
+   * versions of the tables in the plan determine its rows.
+   */
   public Optional<BoundQuery> bindMaterializedQuery(Table view) {
-    return analyzeView(() -> withOwnerOf(view).createBinder().forDescription().bindRefresh(view));
+    StatementContext owner = withOwnerOf(view);
+    return analyzeView(() -> owner.createBinder().forDescription().bindRefresh(view))
+        .filter(_ -> !owner.hasUnversionedRead);
   }
 
   public String formatViewDefinition(View view) {

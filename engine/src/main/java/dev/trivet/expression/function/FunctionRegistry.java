@@ -26,6 +26,7 @@ public final class FunctionRegistry {
   private static FunctionRegistry createRegistry() {
     FunctionRegistry registry = new FunctionRegistry();
     ConditionalFunctions.register(registry);
+    SampleFunction.register(registry);
     IntegerFunctions.register(registry);
     DecimalFunctions.register(registry);
     FloatFunctions.register(registry);

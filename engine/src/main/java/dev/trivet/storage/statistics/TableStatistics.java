@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.storage.scan.RowGroupView;
@@ -12,11 +13,13 @@ import dev.trivet.storage.table.StorageMessages.SealedSections;
 import dev.trivet.storage.table.StorageMessages.SectionSummary;
 import dev.trivet.storage.table.StoredColumns;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -133,6 +136,20 @@ public record TableStatistics(
             .toList();
     return new TableStatistics(
         newTypes, rowCount, newColumns, distinctKeys, selectColumns(newTypes, oldIndexes).sample);
+  }
+
+  /** Replaces the NULLs of {@link #withHiddenColumns} in the sample with distinct values. */
+  public TableStatistics withSampleAddresses() {
+    Batch rows = decodeSample();
+    Vector[] vectors = rows.columns().clone();
+    Vector rowIndexes = new LongVector(LongStream.range(0, rows.rowCount()).toArray(), null);
+    Arrays.fill(
+        vectors,
+        vectors.length - HiddenColumn.COUNT + HiddenColumn.STORED_COUNT,
+        vectors.length,
+        rowIndexes);
+    Bytes newSample = new Bytes(BatchCodec.encode(types, new Batch(rows.rowCount(), vectors)));
+    return new TableStatistics(types, rowCount, columns, distinctKeys, newSample);
   }
 
   /** Scales the counts to the rows that a deletion leaves. The domains remain bounds. */

@@ -213,7 +213,7 @@ query
     )
   ;
 
-withClause: 'with' commonTable (',' commonTable)*;
+withClause: 'with' recursive='recursive'? commonTable (',' commonTable)*;
 commonTable: identifier nameList? 'as' (not='not'? materialized='materialized')? '(' query ')';
 setOperator: ('union' | 'except') quantifier?;
 intersectOperator: 'intersect' quantifier?;
@@ -279,8 +279,10 @@ tablePrimary
       | lateral='lateral'? '(' query ')'
     | 'lateral'? functionCall ('with' ordinality='ordinality')?
     | '(' fromItem ')'
-    ) ('as'? identifier nameList?)?
+    ) ('as'? identifier nameList?)? sampleClause?
   ;
+
+sampleClause: 'tablesample' identifier '(' expressions ')' ('repeatable' '(' seed=expression ')')?;
 
 // Expressions, tightest operator first
 
@@ -423,7 +425,7 @@ unreservedKeyword
   | 'zone'
   | 'admin' | 'comment' | 'database' | 'grant' | 'granted' | 'option' | 'owned' | 'owner'
   | 'privileges' | 'reassign' | 'revoke' | 'schemas' | 'tables'
-  | 'concurrently' | 'refresh'
+  | 'concurrently' | 'recursive' | 'refresh'
   | 'global' | 'preserve' | 'temp' | 'temporary'
   | 'of' | 'system' | 'system_time' | 'undrop'
   | 'do' | 'matched' | 'merge' | 'nothing'

@@ -52,7 +52,9 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
   }
 
   private Result planQuery(StatementContext context, BoundQuery query, QueryRecord record) {
-    QueryRequest request = QueryCommands.createRequest(context, query, null, record.getProgress());
+    QueryRequest request =
+        QueryCommands.createRequest(
+            context, RecursionPreview.unrollFirstIteration(query), null, record.getProgress());
     Reuse reuse =
         explain.statement() instanceof Statement.Select
             ? new QueryCommands(context, record)

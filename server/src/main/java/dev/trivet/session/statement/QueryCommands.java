@@ -5,6 +5,7 @@ import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
 import dev.trivet.coordinator.query.ResultTarget;
+import dev.trivet.execution.MemoryReservation;
 import dev.trivet.node.ExecutionOptions;
 import dev.trivet.reuse.CachedQuery;
 import dev.trivet.reuse.QueryEnvironment;
@@ -104,7 +105,15 @@ record QueryCommands(StatementContext context, QueryRecord record) {
 
   static QueryResult runRequest(StatementContext context, QueryRequest request) {
     Services services = context.getSession().getServices();
-    return new MovedReplicaRetry(services.queryRunner(), services.transactions()).runQuery(request);
+    MovedReplicaRetry retry =
+        new MovedReplicaRetry(services.queryRunner(), services.transactions());
+    if (request.query().recursiveTables().isEmpty()) {
+      return retry.runQuery(request);
+    }
+    try (MemoryReservation memory =
+        context.getSession().memory().reserveBytes(0, "the rows of recursive queries")) {
+      return new RecursiveEvaluator(request, retry::runQuery, memory).runQuery();
+    }
   }
 
   /** After an error that a value caused, runs the plan that evaluates no unneeded row, if any. */

@@ -24,9 +24,7 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
   /** A table whose statistics cover its hidden columns, and a context whose snapshot has it. */
   record Target(StatementContext context, Table table) {
     static Target create(StatementContext context, Table stored) {
-      Table table =
-          stored.withLoads(
-              stored.loads(), stored.statistics().withHiddenColumns(stored.loads().size()));
+      Table table = stored.withHiddenStatistics();
       return new Target(
           context.withState(
               context.getSnapshot().getState().replaceTables(List.of(table), List.of())),

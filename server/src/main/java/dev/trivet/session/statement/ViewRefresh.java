@@ -125,7 +125,7 @@ final class ViewRefresh {
             .map(plan.outputs()::indexOf)
             .map(rows.outputs()::get)
             .toList();
-    return loadView(replacePlan(query, rows, columns), delta.snapshot().getState());
+    return loadView(query.withPlan(rows, columns), delta.snapshot().getState());
   }
 
   private long loadFromStates(BoundQuery query, PlanNode plan, List<MergeablePlan> subplans) {
@@ -155,7 +155,7 @@ final class ViewRefresh {
       scans.put(subplan, StoredState.createScan(subplan, table, view));
     }
     return loadView(
-        replacePlan(query, MergeablePlan.replaceNodes(plan, scans), query.resultColumns()), state);
+        query.withPlan(MergeablePlan.replaceNodes(plan, scans), query.resultColumns()), state);
   }
 
   /** Returns the id of a table with the state of {@code subplan} in the statement's snapshot. */
@@ -186,7 +186,7 @@ final class ViewRefresh {
       newStateTableIds.add(table.id());
       loadRows(
           table,
-          replacePlan(query, source.statePlan(), source.statePlan().outputs()),
+          query.withPlan(source.statePlan(), source.statePlan().outputs()),
           source.snapshot().getState());
     }
     states.add(new State(fingerprint, watermarks, table.id()));
@@ -229,17 +229,5 @@ final class ViewRefresh {
         .getObjectChanges()
         .refreshView(new Change.RefreshView(view.id(), previousRefreshId, refresh));
     previousRefreshId = refresh.id();
-  }
-
-  private static BoundQuery replacePlan(BoundQuery query, PlanNode root, List<Column> columns) {
-    return new BoundQuery(
-        root,
-        columns,
-        columns.stream().map(Column::type).toList(),
-        columns.stream().map(Column::name).toList(),
-        query.allocator(),
-        query.relationIds(),
-        Map.of(),
-        null);
   }
 }

@@ -12,6 +12,15 @@ public sealed interface FromItem {
   /** A table with FOR SYSTEM_TIME AS OF. */
   record PastTable(QualifiedName name, SqlExpression time) implements FromItem {}
 
+  /** A table with TABLESAMPLE. {@code seed} is that of REPEATABLE. */
+  record SampledTable(
+      FromItem table,
+      String method,
+      List<SqlExpression> arguments,
+      @Nullable SqlExpression seed,
+      int position)
+      implements FromItem {}
+
   /** A subquery. */
   record DerivedTable(Query query, boolean lateral) implements FromItem {}
 

@@ -19,9 +19,14 @@ public record Query(
         : new Query(List.of(), body, List.of(), null, null, false);
   }
 
-  /** One entry of a WITH clause. */
+  /** One entry of a WITH clause. It is {@code recursive} if its query reads it. */
   public record CommonTable(
-      String name, List<String> columnNames, boolean materialized, Query query, int position) {}
+      String name,
+      List<String> columnNames,
+      boolean materialized,
+      boolean recursive,
+      Query query,
+      int position) {}
 
   /** One key of an ORDER BY clause. */
   public record OrderItem(SqlExpression expression, boolean descending, boolean nullsFirst) {}

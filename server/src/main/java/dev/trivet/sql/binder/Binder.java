@@ -266,11 +266,16 @@ public final class Binder {
 
   private PlanNode finishPlan(Relation relation) {
     PlanProperties.checkDepth(relation.plan());
-    if (!context.getPlans().isGuarded()) {
-      return relation.plan();
+    if (context.getPlans().isGuarded()) {
+      context.getPlans().detectSplitSharedInput(relation.plan());
     }
-    context.getPlans().detectSplitSharedInput(relation.plan());
-    return ErrorDeferral.deferErrors(context.getPlans(), relation.plan());
+    return deferErrorsIfGuarded(relation.plan());
+  }
+
+  private PlanNode deferErrorsIfGuarded(PlanNode plan) {
+    return context.getPlans().isGuarded()
+        ? ErrorDeferral.deferErrors(context.getPlans(), plan)
+        : plan;
   }
 
   private BoundQuery createBoundQuery(
@@ -285,9 +290,13 @@ public final class Binder {
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationIds()),
         CatalogArrays.findElementTypes(context, root, relation.columns()),
+        context.getPlans().getRecursiveTables().stream()
+            .map(table -> table.mapTerms(this::deferErrorsIfGuarded))
+            .toList(),
         !context.getPlans().isGuarded()
                 && (context.getPlans().hasUnguardedSubquery()
-                    || ErrorDeferral.isApplicable(relation.plan()))
+                    || context.getPlans().listPlans(relation.plan()).stream()
+                        .anyMatch(ErrorDeferral::isApplicable))
             ? new GuardedRetry(context, bindStatement)
             : null);
   }

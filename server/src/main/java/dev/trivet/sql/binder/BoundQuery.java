@@ -4,6 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.planner.RecursiveTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param names the client's name for each result column
  * @param relationIds the tables and views that the text names directly, on which a view depends
  * @param elementTypes of those result columns that hold the text of an array
+ * @param recursiveTables those that {@code root} can scan, each after those that it reads
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
  *     needs, runs slower plans in which it cannot
  */
@@ -29,4 +31,19 @@ public record BoundQuery(
     ColumnAllocator allocator,
     Set<Long> relationIds,
     Map<Column, DataType> elementTypes,
-    @Nullable GuardedRetry guardedQuery) {}
+    List<RecursiveTable> recursiveTables,
+    @Nullable GuardedRetry guardedQuery) {
+  /** Returns a query of the same statement. {@code plan} must scan no recursive table. */
+  public BoundQuery withPlan(PlanNode plan, List<Column> columns) {
+    return new BoundQuery(
+        plan,
+        columns,
+        Column.getTypes(columns),
+        columns.stream().map(Column::name).toList(),
+        allocator,
+        relationIds,
+        Map.of(),
+        List.of(),
+        null);
+  }
+}

@@ -59,6 +59,9 @@ final class FromBinder {
     return switch (item) {
       case FromItem.NamedTable table -> new RelationBinder(context).bind(table.name(), outer);
       case FromItem.PastTable table -> new PastTableBinder(context).bindTable(table, outer);
+      case FromItem.SampledTable sample ->
+          new SampleBinder(context, sample, outer)
+              .bindSample(() -> bindItem(sample.table(), preceding));
       case FromItem.DerivedTable table -> {
         context.getPlans().countTable();
         Scope scope = table.lateral() ? outer.nest(preceding) : outer;

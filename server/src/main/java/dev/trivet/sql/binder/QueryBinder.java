@@ -11,11 +11,9 @@ import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.planner.Plans;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +69,10 @@ final class QueryBinder {
       }
       context.getPlans().countTable();
       int firstAccessIndex = context.getSettingAccesses().getCount();
-      Relation relation = bindSource(table.query(), scope);
+      Relation relation =
+          table.recursive()
+              ? new RecursiveBinder(context, table).bindTable(scope)
+              : bindSource(table.query(), scope);
       if (table.materialized()) {
         context.getTyping().getBarriers().addColumns(relation);
       }
@@ -85,9 +86,7 @@ final class QueryBinder {
       List<String> columnNames =
           OutputNames.applyAliases(
               relation.names(), table.columnNames(), table.name(), table.position());
-      Map<String, Relation> visible = new HashMap<>(scope.commonTables());
-      visible.put(table.name(), relation.withPlan(shared).withNames(columnNames));
-      scope = scope.withCommonTables(visible);
+      scope = scope.addCommonTable(table.name(), relation.withPlan(shared).withNames(columnNames));
     }
     return scope;
   }

@@ -7,6 +7,7 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.binder.Namespace.NamedColumn;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,6 +44,12 @@ record Scope(
 
   Scope withCommonTables(Map<String, Relation> tables) {
     return new Scope(parent, namespace, tables, calls, functionArguments, unreachable);
+  }
+
+  Scope addCommonTable(String name, Relation rows) {
+    Map<String, Relation> tables = new HashMap<>(commonTables);
+    tables.put(name, rows);
+    return withCommonTables(tables);
   }
 
   Scope withCalls(BlockCalls newCalls) {

@@ -77,6 +77,9 @@ public interface SessionContext {
     throw SqlException.unsupported("FOR SYSTEM_TIME AS OF", 0);
   }
 
+  /** Records that a plan of the statement scans hidden columns of a table. */
+  default void markHiddenColumnRead(long tableId) {}
+
   /** Reserves memory for what the statement's text does not show, until its end, or throws. */
   default void reserveWorkingBytes(long bytes) {}
 }

@@ -115,7 +115,7 @@ final class SetOperationBinder {
     }
   }
 
-  private static List<DataType> findColumnTypes(SetOperation operation, List<Relation> operands) {
+  static List<DataType> findColumnTypes(SetOperation operation, List<Relation> operands) {
     int columnCount = operands.getFirst().columns().size();
     String name = operation.operator().name();
     if (operands.stream().anyMatch(operand -> operand.columns().size() != columnCount)) {
@@ -130,7 +130,7 @@ final class SetOperationBinder {
         .toList();
   }
 
-  private Relation castColumns(Relation operand, List<DataType> types) {
+  Relation castColumns(Relation operand, List<DataType> types) {
     List<Expression> values = new ArrayList<>();
     for (DataType type : types) {
       values.add(context.getTyping().castImplicitly(operand.getValue(values.size()), type));

@@ -79,9 +79,14 @@ public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, Vie
                 ? editColumn(rows, columnIndex, newName)
                 : rows);
 
-    Relation before = new RelationBinder(createContext()).bindView(view);
+    BindContext original = createContext();
+    Relation before = new RelationBinder(original).bindView(view);
     try {
-      return before.equals(new RelationBinder(context).bindView(view));
+      return before.equals(new RelationBinder(context).bindView(view))
+          && original
+              .getPlans()
+              .getRecursiveTables()
+              .equals(context.getPlans().getRecursiveTables());
     } catch (TrivetException error) {
       if (!error.getSqlState().isCausedByStatementText()) {
         throw error;

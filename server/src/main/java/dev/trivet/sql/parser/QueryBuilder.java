@@ -36,10 +36,12 @@ import dev.trivet.sql.parser.PostgresParser.QuantifierContext;
 import dev.trivet.sql.parser.PostgresParser.QueryContext;
 import dev.trivet.sql.parser.PostgresParser.QueryPrimaryContext;
 import dev.trivet.sql.parser.PostgresParser.QueryTermContext;
+import dev.trivet.sql.parser.PostgresParser.SampleClauseContext;
 import dev.trivet.sql.parser.PostgresParser.SelectBlockContext;
 import dev.trivet.sql.parser.PostgresParser.SelectItemContext;
 import dev.trivet.sql.parser.PostgresParser.TablePrimaryContext;
 import dev.trivet.sql.parser.PostgresParser.WindowContext;
+import dev.trivet.sql.parser.PostgresParser.WithClauseContext;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,9 +71,17 @@ final class QueryBuilder {
   }
 
   List<Query.CommonTable> buildCommonTables(QueryContext query) {
-    return query.withClause() == null
-        ? List.of()
-        : query.withClause().commonTable().stream().map(this::buildCommonTable).toList();
+    WithClauseContext clause = query.withClause();
+    if (clause == null) {
+      return List.of();
+    }
+    if (clause.recursive == null) {
+      return clause.commonTable().stream().map(table -> buildCommonTable(table, false)).toList();
+    }
+    RecursiveClause references = new RecursiveClause(clause);
+    return references.sortTables().stream()
+        .map(table -> buildCommonTable(table, references.checkRecursion(table)))
+        .toList();
   }
 
   Query buildQuery(QueryContext query) {
@@ -141,11 +151,12 @@ final class QueryBuilder {
         outer.withTies() || inner.withTies());
   }
 
-  private Query.CommonTable buildCommonTable(CommonTableContext table) {
+  private Query.CommonTable buildCommonTable(CommonTableContext table, boolean recursive) {
     return new Query.CommonTable(
         Tokens.getTruncatedName(table.identifier()),
         getNames(table.nameList()),
         table.materialized != null && table.not == null,
+        recursive,
         buildQuery(table.query()),
         getPosition(table));
   }
@@ -205,7 +216,7 @@ final class QueryBuilder {
         && hasAll(first) == hasAll(second);
   }
 
-  private static boolean hasAll(ParserRuleContext operator) {
+  static boolean hasAll(ParserRuleContext operator) {
     QuantifierContext quantifier = operator.getRuleContext(QuantifierContext.class, 0);
     return quantifier != null && quantifier.all != null;
   }
@@ -299,11 +310,27 @@ final class QueryBuilder {
     } else {
       item = buildFromItem(table.fromItem());
     }
+    if (table.sampleClause() != null) {
+      item = buildSample(item, table);
+    }
     IdentifierContext alias = table.identifier();
     return alias == null
         ? item
         : new FromItem.Aliased(
             item, Tokens.getTruncatedName(alias), getNames(table.nameList()), getPosition(alias));
+  }
+
+  private FromItem buildSample(FromItem item, TablePrimaryContext table) {
+    SampleClauseContext sample = table.sampleClause();
+    if (table.qualifiedName() == null) {
+      throw Tokens.createSyntaxError(sample.getStart());
+    }
+    return new FromItem.SampledTable(
+        item,
+        Tokens.getName(sample.identifier()),
+        expressions.buildAll(sample.expressions()),
+        expressions.buildOptional(sample.seed),
+        getPosition(sample.identifier()));
   }
 
   private static <E extends Enum<E>> E getEnumValue(Class<E> type, Token keyword) {

@@ -48,6 +48,10 @@ public final class ErrorDeferral {
         sharedUseCounts.merge(shared.id(), 1, Integer::sum);
       }
     }
+    for (RecursiveTable table : context.getRecursiveTables()) {
+      // These have uses in other plans.
+      table.findUnrepeatableInputs().forEach(shared -> sharedUseCounts.put(shared.id(), 2));
+    }
   }
 
   /** Returns whether {@code root} can fail before it computes the columns of its result rows. */

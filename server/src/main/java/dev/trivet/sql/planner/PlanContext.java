@@ -8,6 +8,7 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,6 +32,8 @@ public final class PlanContext {
   private final Set<Column> domainKeys = new HashSet<>();
   private final Set<Expression> unmatchedValues =
       Collections.newSetFromMap(new IdentityHashMap<>());
+  private final List<RecursiveTable> recursiveTables = new ArrayList<>();
+  private final Set<Long> unfinishedTableIds = new HashSet<>();
   private final boolean guardsSubqueries;
   private @Nullable LazySharedInputs lazyInputs;
   private OperandGuards operandGuards = OperandGuards.NONE;
@@ -156,7 +159,8 @@ public final class PlanContext {
     Set<Integer> replacedIds = Set.copyOf(replacedSharedIds);
     hasSplitSharedInput =
         replacedIds.size() < replacedSharedIds.size()
-            || Plans.listNodes(root).stream()
+            || listPlans(root).stream()
+                .flatMap(plan -> Plans.listNodes(plan).stream())
                 .anyMatch(
                     node ->
                         node instanceof PlanNode.Shared shared
@@ -224,6 +228,35 @@ public final class PlanContext {
 
   boolean canCopyJoinInput(PlanNode input) {
     return Plans.listNodes(input).size() <= maxCopiedInputSize;
+  }
+
+  /** Returns the identifier of a new recursive table, which no stored table has. */
+  public long beginRecursiveTable() {
+    long tableId = Long.MIN_VALUE + recursiveTables.size() + unfinishedTableIds.size();
+    unfinishedTableIds.add(tableId);
+    return tableId;
+  }
+
+  public void finishRecursiveTable(RecursiveTable table, int position) {
+    unfinishedTableIds.remove(table.tableId());
+    table.getTerms().forEach(PlanProperties::checkDepth);
+    if (table.isCorrelated(unfinishedTableIds)) {
+      throw SqlException.unsupported(
+          "a recursive query that refers to an enclosing query", position);
+    }
+    recursiveTables.add(table);
+  }
+
+  /** Returns the tables so that each follows those that it reads. */
+  public List<RecursiveTable> getRecursiveTables() {
+    return List.copyOf(recursiveTables);
+  }
+
+  /** Returns {@code root} and the terms of the recursive tables. */
+  public List<PlanNode> listPlans(PlanNode root) {
+    List<PlanNode> plans = new ArrayList<>(List.of(root));
+    recursiveTables.forEach(table -> plans.addAll(table.getTerms()));
+    return plans;
   }
 
   public void countTable() {

@@ -71,6 +71,17 @@ public final class PlanProperties {
     }
   }
 
+  /**
+   * Returns whether {@code plan} reads a column that is no parameter and that it does not define.
+   */
+  static boolean readsOuterColumn(PlanNode plan) {
+    Set<Column> defined = new LinkedHashSet<>();
+    Plans.listNodes(plan).forEach(node -> defined.addAll(node.outputs()));
+    return streamExpressions(plan)
+        .flatMap(expression -> Expressions.findColumns(expression).stream())
+        .anyMatch(column -> column.id() >= 0 && !defined.contains(column));
+  }
+
   static boolean readsAny(PlanNode plan, Set<Column> columns) {
     TimeSlice.checkpoint();
     return streamExpressions(plan).anyMatch(expression -> readsAny(expression, columns));

@@ -26,10 +26,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ScriptTesterTest {
-  /** The binder makes these calls from casts, IS NULL, SIMILAR TO and row changes. */
+  /** The binder makes these calls from casts, IS NULL, SIMILAR TO, TABLESAMPLE and row changes. */
   private static final Set<String> INTERNAL_FUNCTIONS =
       Set.of(
-          "parse_text", "format_text", "restrict_interval", "is_null", "similar_to", "digest_row");
+          "parse_text",
+          "format_text",
+          "restrict_interval",
+          "is_null",
+          "similar_to",
+          "digest_row",
+          "is_sampled");
 
   private final Grammar grammar = new Grammar();
 
