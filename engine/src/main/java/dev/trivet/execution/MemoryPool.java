@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -264,6 +265,11 @@ public final class MemoryPool {
     }
 
     @Override
+    public boolean tryResizeInHeadroom(long newBytes) {
+      return resizeWithin(newBytes, spillableLimitBytes, limitBytes - getSmallQueryBytes());
+    }
+
+    @Override
     public void resize(long newBytes) {
       long keptBytes = getSmallQueryBytes();
       boolean isSmall = getUsedBytes() - bytes + newBytes <= 2 * keptBytes;
@@ -305,18 +311,26 @@ public final class MemoryPool {
       return false;
     }
 
-    /** Bounded for each grant and for all together, because working sets need the rest. */
     private boolean tryBorrowHeadroom(long newBytes) {
+      long rootBytes = limitBytes - getSmallQueryBytes();
+      return retryAfterCacheEviction(newBytes, rootBytes, () -> applyBorrowed(newBytes, rootBytes))
+          == 0;
+    }
+
+    /** Bounded for each grant and for all together, because working sets need the rest. */
+    private long applyBorrowed(long newBytes, long rootBytes) {
       long smallBytes = getSmallQueryBytes();
       synchronized (root) {
         long deltaBytes = newBytes - bytes;
         if (usedBytes + deltaBytes > smallBytes
-            || root.borrowedBytes + deltaBytes > 2 * smallBytes
-            || apply(newBytes, spillableLimitBytes, limitBytes - smallBytes) != 0) {
-          return false;
+            || root.borrowedBytes + deltaBytes > 2 * smallBytes) {
+          return -1;
         }
-        setBorrowedBytes(borrowedBytes + deltaBytes);
-        return true;
+        long missingBytes = apply(newBytes, spillableLimitBytes, rootBytes);
+        if (missingBytes == 0) {
+          setBorrowedBytes(borrowedBytes + deltaBytes);
+        }
+        return missingBytes;
       }
     }
 
@@ -325,7 +339,13 @@ public final class MemoryPool {
     }
 
     private long applyAfterCacheEviction(long newBytes, long grantBytes, long rootBytes) {
-      long missingBytes = apply(newBytes, grantBytes, rootBytes);
+      return retryAfterCacheEviction(
+          newBytes, rootBytes, () -> apply(newBytes, grantBytes, rootBytes));
+    }
+
+    /** {@code attempt} returns the same values as {@link #apply}. */
+    private long retryAfterCacheEviction(long newBytes, long rootBytes, LongSupplier attempt) {
+      long missingBytes = attempt.getAsLong();
       LongPredicate cache = root.reclaimer;
       // Another lane or a scan may take the released bytes first.
       for (boolean hasReleased = true; missingBytes > 0 && cache != null && hasReleased; ) {
@@ -333,7 +353,7 @@ public final class MemoryPool {
           break; // Even an empty cache would leave too little.
         }
         hasReleased = cache.test(missingBytes);
-        missingBytes = apply(newBytes, grantBytes, rootBytes);
+        missingBytes = attempt.getAsLong();
       }
       return missingBytes;
     }

@@ -29,6 +29,14 @@ public interface MemoryReservation extends ExchangeMemory {
     return tryResize(bytes);
   }
 
+  /**
+   * Like {@link #tryResizeWorkingSet}, but within the query's grant. For state that is no larger
+   * than the working set with which it would spill.
+   */
+  default boolean tryResizeInHeadroom(long bytes) {
+    return tryResize(bytes);
+  }
+
   /** Like {@link #resize}, but returns false at once if the pool is exhausted. */
   @Override
   default boolean tryResizeWorkingSet(long bytes) {

@@ -49,6 +49,17 @@ class MemoryPoolTest {
   }
 
   @Test
+  void aSmallGrantEvictsTheCacheFromTheHeadroomThatItBorrows() {
+    fillCache();
+    assertThat(pool.createReservation().tryResize(800)).isTrue();
+    assertThat(pool.createGrant(Long.MAX_VALUE).createReservation().tryResize(32)).isFalse();
+    assertThat(getCacheBytes()).isEqualTo(150);
+    assertThat(pool.createGrant(Long.MAX_VALUE).createReservation().tryResize(31)).isTrue();
+    assertThat(pool.createGrant(Long.MAX_VALUE).createReservation().tryResize(31)).isTrue();
+    assertThat(pool.getUsedBytes()).isEqualTo(969);
+  }
+
+  @Test
   void aGrantReclaimsFromOtherQueriesOnlyWithinItsOwnLimit() {
     MemoryReservation other = pool.createReservation();
     other.resize(800);

@@ -26,8 +26,12 @@ public final class TestOperatorContext implements OperatorContext {
   private int openSpillFileCount;
 
   public TestOperatorContext(int batchRowCount, long grantBytes) {
+    this(batchRowCount, new MemoryPool(1L << 40).createGrant(grantBytes));
+  }
+
+  public TestOperatorContext(int batchRowCount, MemoryPool grant) {
     this.batchRowCount = batchRowCount;
-    this.pool = new MemoryPool(1L << 40).createGrant(grantBytes);
+    this.pool = grant;
   }
 
   /** Returns how many spill files were ever created. */

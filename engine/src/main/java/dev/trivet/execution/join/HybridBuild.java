@@ -5,6 +5,7 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.execution.LaneTeam;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.execution.SpillFile;
 import dev.trivet.execution.SpillPartitions;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HybridBuild {
   static final int PARTITION_COUNT = 8;
+
+  /** The buffers with which one lane spills all partitions. */
+  private static final long SPILL_BUFFER_BYTES = (long) PARTITION_COUNT * SpillFile.BUFFER_BYTES;
 
   private final JoinSpec spec;
   private final OperatorContext context;
@@ -94,7 +98,14 @@ final class HybridBuild {
     long bytes = tableBytes.get();
     return bytes <= spec.getMaxTableBytes()
         && (depth > 0 || bytes <= spec.join.maxResidentBytes())
-        && memory.tryResize(bytes);
+        && (memory.tryResize(bytes) || tryReserveSmallTable(bytes));
+  }
+
+  /** Spilling such a table would free no memory, and would write the whole probe input. */
+  private boolean tryReserveSmallTable(long bytes) {
+    return bytes <= SPILL_BUFFER_BYTES
+        && residentCount.get() == PARTITION_COUNT
+        && memory.tryResizeInHeadroom(bytes);
   }
 
   private final class Lane {

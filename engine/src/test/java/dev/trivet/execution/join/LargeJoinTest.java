@@ -40,6 +40,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -49,6 +50,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Joins tables of several partitions and pages, for every kind of directory and key. */
@@ -121,6 +123,27 @@ class LargeJoinTest {
       assertThatThrownBy(() -> pushRows(KeyDistribution.DENSE, DataType.BIGINT, 0, 1000, builder))
           .hasMessage("canceling statement");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000, 48000000, false", "1000, 2000000, true", "100000, 48000000, true"})
+  void onlyATableWithinItsSpillBuffersAndItsGrantUsesTheHeadroomOfAFullPool(
+      int rowCount, long grantBytes, boolean expectsSpill) {
+    MemoryPool pool = new MemoryPool(48_000_000);
+    MemoryPool grant = pool.createGrant(grantBytes);
+    // This much makes the query too large to borrow.
+    grant.createReservation().resize(2_000_000);
+    pool.createReservation().resize(MemoryPool.getSpillableBytes(48_000_000) - 2_000_000);
+    CompletableFuture<BuildSide> build = new CompletableFuture<>();
+    BatchSink builder =
+        JoinBuilder.create(
+                createSpec(DataType.BIGINT),
+                new TestOperatorContext(1000, grant),
+                1,
+                build::complete)
+            .getFirst();
+    pushRows(KeyDistribution.DENSE, DataType.BIGINT, 0, rowCount, builder);
+    assertThat(build.resultNow().hasSpilled()).isEqualTo(expectsSpill);
   }
 
   @Test
