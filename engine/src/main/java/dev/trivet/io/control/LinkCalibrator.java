@@ -9,17 +9,22 @@ import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToDoubleFunction;
 
 /** Times transfers to one peer. */
 final class LinkCalibrator {
-  private static final int FRAME_BYTES = 128 << 10;
-  private static final int MAX_FRAME_COUNT = 128;
+  static final int FRAME_BYTES = 128 << 10;
+
+  /** 128 MB, which takes {@link #MIN_TRANSFER_SECONDS} at 10 Gbit/s. */
+  private static final int MAX_FRAME_COUNT = 1024;
+
   private static final int MAX_IN_FLIGHT_COUNT = 32;
   private static final int SAMPLE_COUNT = 3;
+  private static final int MAX_SAMPLE_COUNT = 8;
+  private static final double MIN_RISE_FACTOR = 1.2;
 
   /** Long enough to exhaust a traffic shaper's burst, and to make a round trip negligible. */
   private static final double MIN_TRANSFER_SECONDS = 0.1;
@@ -62,20 +67,33 @@ final class LinkCalibrator {
     if (account.getSendBusySeconds() > 0) {
       return account.getSentBytes() / account.getSendBusySeconds();
     }
+    return sampleRate(this::timeTransfer);
+  }
+
+  /**
+   * Doubles the transfer until it takes {@link #MIN_TRANSFER_SECONDS}, and repeats it until its
+   * rate stops rising: cold code and a new connection's congestion window make the first ones slow.
+   *
+   * @param transferSeconds transfers a number of frames, and returns the time
+   * @return the median bytes per second of the last {@link #SAMPLE_COUNT} transfers
+   */
+  static double sampleRate(IntToDoubleFunction transferSeconds) {
     int frameCount = 1;
-    double[] seconds = new double[SAMPLE_COUNT];
-    int sampleCount = 0;
-    while (sampleCount < SAMPLE_COUNT) {
-      seconds[sampleCount] = timeTransfer(frameCount);
-      if (seconds[sampleCount] < MIN_TRANSFER_SECONDS && frameCount < MAX_FRAME_COUNT) {
+    List<Double> rates = new ArrayList<>();
+    while (rates.size() < MAX_SAMPLE_COUNT && (rates.size() < SAMPLE_COUNT || isRising(rates))) {
+      double seconds = transferSeconds.applyAsDouble(frameCount);
+      if (seconds < MIN_TRANSFER_SECONDS && frameCount < MAX_FRAME_COUNT) {
         frameCount *= 2;
-        sampleCount = 0;
+        rates.clear();
       } else {
-        sampleCount++;
+        rates.add((double) frameCount * FRAME_BYTES / Math.max(seconds, 1e-6));
       }
     }
-    Arrays.sort(seconds);
-    return (double) frameCount * FRAME_BYTES / Math.max(seconds[SAMPLE_COUNT / 2], 1e-6);
+    return rates.reversed().stream().limit(SAMPLE_COUNT).sorted().toList().get(SAMPLE_COUNT / 2);
+  }
+
+  private static boolean isRising(List<Double> rates) {
+    return rates.getLast() > MIN_RISE_FACTOR * rates.get(rates.size() - SAMPLE_COUNT);
   }
 
   /** Uses the peer's clock, from an extra first frame on, because replies queue behind its data. */
