@@ -77,7 +77,8 @@ record AttemptTables(
         batchRowCount,
         attempt.request.options().usesBufferCache(),
         attempt.account,
-        readOrder);
+        readOrder,
+        attempt.replicaShares);
   }
 
   @Override

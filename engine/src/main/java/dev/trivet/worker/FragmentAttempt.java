@@ -32,6 +32,7 @@ import dev.trivet.node.StoredOutputs;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.PlanNode.ReadOutput;
+import dev.trivet.plan.ReplicaShare;
 import dev.trivet.storage.scan.SharedReads;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +53,7 @@ final class FragmentAttempt implements FragmentInputs {
   final IoAccount account;
   final TableCopies tableCopies;
   final int laneCount;
+  final List<ReplicaShare> replicaShares;
 
   private final FragmentAnalysis analysis;
   private final int batchRowCount;
@@ -70,6 +72,7 @@ final class FragmentAttempt implements FragmentInputs {
     batchRowCount =
         FragmentSize.limitBatchRowCount(request.fragment(), request.options().batchRowCount());
     laneCount = worker.sizing.laneCount();
+    replicaShares = request.layout().findReplicaShares(worker.transport.getNodeId());
     CheckpointSpec spec = request.checkpoints();
     analysis = new FragmentAnalysis(request.fragment(), spec == null ? null : spec.ranges());
     account = query.createAccount(request.attemptId(), request.priority());

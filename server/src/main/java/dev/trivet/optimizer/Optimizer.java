@@ -238,7 +238,7 @@ public final class Optimizer {
 
   /**
    * Repartitioned rows are spilled and stored where they arrive. If the plan does either, it is
-   * searched again with those rows divided like the scans, which moves them to the idler disks.
+   * searched again with all rows divided by disk rate, which moves them to the idler disks.
    */
   private PlanSearch.Result search(PlanNode plan, PlannerSettings restrictions) {
     CostModel model = new CostModel(assumedResources, searchLayout);
@@ -248,11 +248,15 @@ public final class Optimizer {
         || !settings.allows(Optimization.DISK_WEIGHTED_PARTITIONS)) {
       return result;
     }
+    TaskLayout weightedLayout =
+        searchLayout.replicaShares().isEmpty()
+            ? searchLayout.withHashingOnScanTasks()
+            : assignDiskWeightedTasks(TYPICAL_DEMAND);
     PlanSearch.Result weighted =
         search(
             plan,
             restrictions,
-            new CostModel(assumedResources, searchLayout.withHashingOnScanTasks()),
+            new CostModel(assumedResources, weightedLayout),
             FinishedFragments.NONE);
     return weighted.prediction().seconds() < result.prediction().seconds() ? weighted : result;
   }
@@ -277,13 +281,13 @@ public final class Optimizer {
         result.prediction().rowCounts().values().stream()
             .anyMatch(
                 rowCount -> rowCount > JoinEstimator.MAX_TRUSTED_FAN_OUT * largestTableRowCount);
-    TaskLayout layout = assignTasks(hasFanOut ? TYPICAL_DEMAND : demand);
+    Work assumedDemand = hasFanOut ? TYPICAL_DEMAND : demand;
     return new QueryPlan(
         plan.fragments(),
         result.prediction().writesToDisk()
                 && Arrays.equals(plan.layout().hashTasks(), plan.layout().scanTasks())
-            ? layout.withHashingOnScanTasks()
-            : layout,
+            ? assignDiskWeightedTasks(assumedDemand)
+            : assignTasks(assumedDemand),
         plan.resultColumns(),
         plan.resultOrder(),
         plan.offset(),
@@ -291,11 +295,29 @@ public final class Optimizer {
         plan.memoryBytes());
   }
 
+  /** Cached buckets have to stay on their workers, so only reads can follow the disk rates. */
   private TaskLayout assignTasks(Work demand) {
+    boolean isCacheInUse = resources.bufferCache().residentBytes() > 0;
+    return assignTasks(
+        demand,
+        settings.allows(Optimization.REPLICA_READS)
+            && (isCacheInUse || settings.forces(Optimization.REPLICA_READS)));
+  }
+
+  /** No other replica can take a worker's writes, so its rows have to follow its disk rate. */
+  private TaskLayout assignDiskWeightedTasks(Work demand) {
+    return assignTasks(demand, false).withHashingOnScanTasks();
+  }
+
+  private TaskLayout assignTasks(Work demand, boolean allowsReplicaReads) {
     NodeWeights weights =
-        settings.nodeShares() == NodeShares.UNIFORM
-            ? NodeWeights.createUniform(resources)
-            : NodeWeights.create(resources, demand);
+        switch (settings.nodeShares()) {
+          case UNIFORM -> NodeWeights.createUniform(resources);
+          case MEASURED ->
+              allowsReplicaReads
+                  ? NodeWeights.createWithReplicaReads(resources, demand)
+                  : NodeWeights.create(resources, demand);
+        };
     return TaskAssigner.assignTasks(resources, weights, replicas);
   }
 

@@ -161,7 +161,9 @@ public record PlannerSettings(
     REPLANNING,
     /** Keeping the probe rows of a frequent key where they are, and replicating its build rows. */
     HOT_KEYS,
-    /** Reading the rest of a scan from the other replicas when a worker's disks fall behind. */
+    /**
+     * Reading from the other replicas if a worker's disks are slow for its share, or fall behind.
+     */
     REPLICA_READS,
     /** Probing in ranges whose results are mirrored, so that a failure repeats only the others. */
     CHECKPOINTS,
@@ -224,6 +226,7 @@ public record PlannerSettings(
                 name,
                 value,
                 Optimization.REPLANNING,
+                Optimization.REPLICA_READS,
                 Optimization.CHECKPOINTS,
                 Optimization.JOIN_INDEXES,
                 Optimization.TABLE_COPIES,

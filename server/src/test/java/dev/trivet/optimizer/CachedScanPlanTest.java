@@ -10,16 +10,16 @@ import org.junit.jupiter.api.Test;
 
 class CachedScanPlanTest {
   private static final TestPlanner PLANNER = TestPlanner.create(8, 2, 1.6e6, 9.6e6, 48_000_000);
-  private static final OptimizedPlan UNCACHED = planScan(CacheRatios.NONE);
+  private static final OptimizedPlan COLD = planScan(new CacheRatios(0, 0, 1));
 
   @Test
   void cachedScansCostLessAndStayOnTheirWorkers() {
     OptimizedPlan cached = planScan(new CacheRatios(1, 1, 1L << 40));
     Work work = cached.prediction().getTotalWork();
-    Work uncachedWork = UNCACHED.prediction().getTotalWork();
+    Work uncachedWork = COLD.prediction().getTotalWork();
     assertThat(work.diskSeconds()).isCloseTo(uncachedWork.diskSeconds() / 16, withinPercentage(1));
     assertThat(work.cpuSeconds()).isLessThan(uncachedWork.cpuSeconds());
-    assertThat(cached.plan().layout().scanTasks()).isEqualTo(UNCACHED.plan().layout().scanTasks());
+    assertThat(cached.plan().layout().scanTasks()).isEqualTo(COLD.plan().layout().scanTasks());
   }
 
   @Test
@@ -28,7 +28,7 @@ class CachedScanPlanTest {
     CacheRatios oneColdWorker = new CacheRatios(1, 1, 1L << 40).combineWorkers(CacheRatios.NONE);
     for (CacheRatios ratios : new CacheRatios[] {smallTable, oneColdWorker}) {
       assertThat(planScan(ratios).prediction().seconds())
-          .isCloseTo(UNCACHED.prediction().seconds(), withinPercentage(1));
+          .isCloseTo(COLD.prediction().seconds(), withinPercentage(1));
     }
   }
 

@@ -49,6 +49,7 @@ public final class ReadAhead {
   private final @Nullable SharedReads sharedReads;
   private final long maxGapBytes;
   private final long efficientRunBytes;
+  private final RunDivider runDivider;
 
   /** The pending slices that a slice of a later row group may follow. */
   private final Set<SliceRead> lastSlices = new LinkedHashSet<>();
@@ -82,6 +83,7 @@ public final class ReadAhead {
     long minRunBytes = (long) (MIN_RUN_BUDGET_FRACTION * resources.buffers().getBudgetBytes());
     long runBytes = Math.max(rates.getRequestBytes(), SEEKS_PER_LONG_RUN * rates.getSeekBytes());
     efficientRunBytes = Math.max(minRunBytes, runBytes) * disks.size();
+    runDivider = new RunDivider(maxGapBytes);
   }
 
   /** Returns whether the row groups of another scan would make runs longer, and fit the budget. */
@@ -233,22 +235,28 @@ public final class ReadAhead {
     List<SliceRead> slices = new ArrayList<>();
     long runBytes = 0;
     long bufferBytes = 0;
+    boolean isRemote = runDivider.isRemoteRun(first);
+    StripedFileReader source = isRemote ? null : files;
     SliceRead next = first;
     do {
       if (!tryClaimCopy(next)) {
         if (!slices.isEmpty() && bufferBytes + next.length > resources.buffers().getMaxLength()) {
-          startBuffer(slices, first.readOrder, files);
+          startBuffer(slices, first.readOrder, source);
           slices = new ArrayList<>();
           bufferBytes = 0;
         }
         slices.add(next);
         bufferBytes += next.length;
+        runDivider.recordSlice(next, isRemote);
       }
       runBytes += next.length;
       next = takeSlice(next);
-    } while (next != null && next.isPending && runBytes + next.length <= maxRunBytes);
+    } while (next != null
+        && next.isPending
+        && runBytes + next.length <= maxRunBytes
+        && (!isRemote || next.section.equals(first.section)));
     if (!slices.isEmpty()) {
-      startBuffer(slices, first.readOrder, files);
+      startBuffer(slices, first.readOrder, source);
     }
   }
 
@@ -267,7 +275,9 @@ public final class ReadAhead {
     return requireNonNull(slice.getSource());
   }
 
-  private void startBuffer(List<SliceRead> slices, int readOrder, StripedFileReader files) {
+  /** Without {@code files}, it reads from the other replicas. */
+  private void startBuffer(
+      List<SliceRead> slices, int readOrder, @Nullable StripedFileReader files) {
     BufferRead read = new BufferRead(resources, slices, account);
     reads.add(read);
     setHeldBytes(heldBytes + read.length);

@@ -1,6 +1,7 @@
 package dev.trivet.storage.scan;
 
 import dev.trivet.io.IoAccount;
+import dev.trivet.plan.ReplicaShare;
 import dev.trivet.storage.table.TableVersion;
 import java.util.List;
 
@@ -12,6 +13,7 @@ import java.util.List;
  * @param batchRowCount the maximum row count of an emitted batch
  * @param usesCache whether the scan reads and fills the worker's buffer cache
  * @param readOrder disks serve the requests of {@code account} with the lowest value first
+ * @param replicaShares the reads of local sections that other workers serve
  */
 public record ScanRequest(
     TableVersion table,
@@ -22,9 +24,10 @@ public record ScanRequest(
     int batchRowCount,
     boolean usesCache,
     IoAccount account,
-    int readOrder) {
+    int readOrder,
+    List<ReplicaShare> replicaShares) {
 
-  /** Creates a request whose reads are served in the order of their arrival. */
+  /** Creates a request without replica shares, whose reads are served in arrival order. */
   public ScanRequest(
       TableVersion table,
       int[] buckets,
@@ -43,7 +46,8 @@ public record ScanRequest(
         batchRowCount,
         usesCache,
         account,
-        0);
+        0,
+        List.of());
   }
 
   /** Returns the table columns of {@code indexes}, which refer to {@link #columnIndexes}. */

@@ -1,6 +1,7 @@
 package dev.trivet.storage.scan;
 
 import dev.trivet.io.Futures;
+import dev.trivet.plan.ReplicaShare;
 import dev.trivet.storage.file.Section;
 import dev.trivet.storage.file.SectionStore;
 import dev.trivet.storage.format.SectionIndex;
@@ -26,9 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class ScanSections {
   private static final int MAX_PENDING_INDEX_COUNT = 16;
 
-  /** A section to scan; {@code local} is null if the worker lacks it. */
+  /**
+   * A section to scan.
+   *
+   * @param local null if the worker lacks the section
+   * @param remoteFraction the part of a local section's reads that its other replica serves
+   */
   record ScanSection(
-      StoredLoad load, SectionLocation location, SectionIndex index, @Nullable Section local) {
+      StoredLoad load,
+      SectionLocation location,
+      SectionIndex index,
+      @Nullable Section local,
+      double remoteFraction) {
     long getSectionKey(TableVersion table) {
       return Deletions.getSectionKey(location.bucket(), table.getReplicaMap(load).getBucketCount());
     }
@@ -78,7 +88,7 @@ final class ScanSections {
     RemoteSection remote = Futures.await(pendingIndexes.remove());
     requestIndexes();
     StoredLoad load = Objects.requireNonNull(remoteLoads.get(remote.location().loadId()));
-    return new ScanSection(load, remote.location(), remote.index(), null);
+    return new ScanSection(load, remote.location(), remote.index(), null, 0);
   }
 
   private void addSection(StoredLoad load, SectionLocation location, @Nullable Section local) {
@@ -86,8 +96,27 @@ final class ScanSections {
       missingSections.add(location);
       remoteLoads.put(load.loadId(), load);
     } else {
-      localSections.add(new ScanSection(load, location, local.index(), local));
+      localSections.add(
+          new ScanSection(
+              load, location, local.index(), local, findRemoteFraction(load, location)));
     }
+  }
+
+  /**
+   * A share applies only if its worker has the one other copy. A substitute may be a worker that
+   * the query avoids.
+   */
+  private double findRemoteFraction(StoredLoad load, SectionLocation location) {
+    int childCount =
+        request.table().getReplicaMap(load).getBucketCount() / request.table().bucketCount();
+    for (ReplicaShare share : request.replicaShares()) {
+      if (share.bucket() == location.bucket() / childCount
+          && location.nodeIds().size() == 2
+          && location.nodeIds().contains(share.nodeId())) {
+        return share.fraction();
+      }
+    }
+    return 0;
   }
 
   private void requestIndexes() {

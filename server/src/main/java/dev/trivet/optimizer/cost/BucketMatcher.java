@@ -49,6 +49,20 @@ final class BucketMatcher {
     return owners;
   }
 
+  /** Like {@link #match}, but keeps most of {@code initialOwners}, a match for other weights. */
+  int[] rebalance(int[] initialOwners) {
+    for (int bucket = 0; bucket < initialOwners.length; bucket++) {
+      assign(bucket, initialOwners[bucket]);
+    }
+    for (boolean hasMoved = true; hasMoved; ) {
+      hasMoved = false;
+      for (int worker = 0; worker < weights.length; worker++) {
+        hasMoved |= tryRelieveWorker(worker);
+      }
+    }
+    return owners;
+  }
+
   private void augment(int newBucket) {
     Arrays.fill(incomingBuckets, UNREACHED);
     queueLength = 0;
@@ -61,13 +75,42 @@ final class BucketMatcher {
       ownedBuckets.get(worker).forEach(this::reachReplicas);
     }
     while (incomingBuckets[best] != newBucket) {
-      int moved = incomingBuckets[best];
-      int previousOwner = owners[moved];
-      ownedBuckets.get(previousOwner).remove(Integer.valueOf(moved));
-      assign(moved, best);
-      best = previousOwner;
+      best = moveIncomingBucket(best);
     }
     assign(newBucket, best);
+  }
+
+  /** Lowers the load of {@code source} by the shortest chain that ends below that load. */
+  private boolean tryRelieveWorker(int source) {
+    double load = ownedBuckets.get(source).size() / weights[source];
+    if (getNextLoad(findLeastLoadedWorker()) >= load) {
+      return false;
+    }
+    Arrays.fill(incomingBuckets, UNREACHED);
+    queueLength = 0;
+    ownedBuckets.get(source).forEach(this::reachReplicas);
+    for (int head = 0; head < queueLength; head++) {
+      int worker = queue[head];
+      if (getNextLoad(worker) < load) {
+        while (worker != source) {
+          worker = moveIncomingBucket(worker);
+        }
+        return true;
+      }
+      ownedBuckets.get(worker).forEach(this::reachReplicas);
+    }
+    return false;
+  }
+
+  /**
+   * Gives {@code worker} the bucket through which it was reached, and returns its previous owner.
+   */
+  private int moveIncomingBucket(int worker) {
+    int bucket = incomingBuckets[worker];
+    int previousOwner = owners[bucket];
+    ownedBuckets.get(previousOwner).remove(Integer.valueOf(bucket));
+    assign(bucket, worker);
+    return previousOwner;
   }
 
   private void reachReplicas(int bucket) {

@@ -11,6 +11,7 @@ import dev.trivet.node.ExecutionOptions;
 import dev.trivet.optimizer.ClusterResources;
 import dev.trivet.optimizer.ClusterResources.Worker;
 import dev.trivet.optimizer.estimate.RowSize;
+import dev.trivet.plan.ReplicaShare;
 import dev.trivet.plan.Routing.Owners;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.table.StoredLoad;
@@ -57,6 +58,7 @@ public final class CostModel {
   private final Tasks scanTasks;
   private final Tasks hashTasks;
   private final Tasks everyWorker;
+  private final double scanSecondsPerByte;
 
   public CostModel(ClusterResources resources, TaskLayout layout) {
     this.layout = layout;
@@ -78,6 +80,7 @@ public final class CostModel {
         RoutePrediction.predictBroadcast(smallestWorker, workers.size()).messageBytes();
     scanTasks = createTasks(Owners.SCAN_TASKS, layout.getTaskCount(), layout.scanTasks());
     hashTasks = createTasks(Owners.HASH_TASKS, layout.getTaskCount(), layout.hashTasks());
+    scanSecondsPerByte = findHighestLoad(computeReadShares(), Worker::diskBytesPerSecond);
     everyWorker =
         new Tasks(
             Owners.FIRST_TASKS,
@@ -156,7 +159,7 @@ public final class CostModel {
     double diskSeconds =
         work.diskSeconds()
             / (1 - bufferCache.hitRatio())
-            / scanTasks.diskSecondsPerByte()
+            / scanSecondsPerByte
             / findMedianRate(Worker::diskBytesPerSecond);
     double linkSeconds =
         work.getNetworkSeconds()
@@ -172,9 +175,14 @@ public final class CostModel {
     return bufferCache;
   }
 
-  /** Returns whether bytes take clearly longer on the hash tasks' disks than on the scan tasks'. */
+  /** Returns whether bytes take clearly longer on the hash tasks' disks than in a scan. */
   public boolean hasUnevenHashTaskDisks() {
-    return hashTasks.diskSecondsPerByte() > UNEVEN_DISK_RATIO * scanTasks.diskSecondsPerByte();
+    return hashTasks.diskSecondsPerByte() > UNEVEN_DISK_RATIO * scanSecondsPerByte;
+  }
+
+  /** Returns the work of reading {@code bytes} of a table, of which other replicas serve some. */
+  public Work getScanDiskWork(double bytes) {
+    return new Work(bytes * scanSecondsPerByte, 0, 0, 0);
   }
 
   /**
@@ -376,6 +384,21 @@ public final class CostModel {
         findHighestLoad(workerShares, Worker::linkBytesPerSecond),
         cpuTimeFactor * cpuFactor,
         findHighestLoad(workerShares, _ -> 1));
+  }
+
+  /** Returns each worker's part of a table's disk reads. */
+  private Map<String, Double> computeReadShares() {
+    Map<String, Double> shares = new HashMap<>();
+    for (int task : layout.scanTasks()) {
+      shares.merge(layout.taskNodeIds().get(task), 1.0 / getBucketCount(), Double::sum);
+    }
+    for (ReplicaShare share : layout.replicaShares()) {
+      double movedShare = share.fraction() / getBucketCount();
+      shares.merge(
+          layout.taskNodeIds().get(layout.scanTasks()[share.bucket()]), -movedShare, Double::sum);
+      shares.merge(share.nodeId(), movedShare, Double::sum);
+    }
+    return shares;
   }
 
   private double findHighestLoad(Map<String, Double> workerShares, ToDoubleFunction<Worker> rate) {

@@ -14,19 +14,24 @@ import java.util.stream.IntStream;
  *
  * @param scanWeights for scans and what follows them on the same task
  * @param hashWeights for repartitioned rows, which need no disk
+ * @param diskWeights for disk reads. Other replicas serve those of a higher scan weight.
  */
-public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
+public record NodeWeights(
+    List<Double> scanWeights, List<Double> hashWeights, List<Double> diskWeights) {
 
   static final double MAX_SLOW_RATE_FRACTION = 0.5;
 
   /** Filters and thresholds can halve the predicted CPU and network time, but not the disk time. */
   private static final double MAX_HIDDEN_DISK_FRACTION = 0.5;
 
+  /** The part of a link that reads from other replicas may take from the exchanges. */
+  private static final double MAX_REPLICA_LINK_FRACTION = 0.25;
+
   private static final double STEPS_PER_DOUBLING = 4;
 
   public static NodeWeights createUniform(ClusterResources resources) {
     List<Double> weights = Collections.nCopies(resources.workers().size(), 1.0);
-    return new NodeWeights(weights, weights);
+    return new NodeWeights(weights, weights, weights);
   }
 
   /**
@@ -36,7 +41,35 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
    * @param demand the busy seconds of a worker with the median rates
    */
   public static NodeWeights create(ClusterResources resources, Work demand) {
+    return create(resources, demand, getRelativeRates(resources, Worker::diskBytesPerSecond));
+  }
+
+  /**
+   * Like {@link #create(ClusterResources, Work)}, but a worker with slow disks also reads from
+   * other replicas, up to the median disk rate. So its cores and its cache get a full share.
+   */
+  public static NodeWeights createWithReplicaReads(ClusterResources resources, Work demand) {
+    double medianRate = findMedianRate(resources.workers(), Worker::diskBytesPerSecond);
+    double[] readRates = getRelativeRates(resources, worker -> addReplicaRate(worker, medianRate));
+    NodeWeights weights = create(resources, demand, readRates);
     double[] disk = getRelativeRates(resources, Worker::diskBytesPerSecond);
+    return new NodeWeights(
+        weights.scanWeights,
+        weights.hashWeights,
+        IntStream.range(0, disk.length)
+            .mapToObj(index -> Math.min(weights.scanWeights.get(index), quantize(disk[index])))
+            .toList());
+  }
+
+  private static double addReplicaRate(Worker worker, double medianRate) {
+    return worker.diskBytesPerSecond()
+        + Math.clamp(
+            medianRate - worker.diskBytesPerSecond(),
+            0,
+            MAX_REPLICA_LINK_FRACTION * worker.linkBytesPerSecond());
+  }
+
+  private static NodeWeights create(ClusterResources resources, Work demand, double[] disk) {
     double[] link = getRelativeRates(resources, Worker::linkBytesPerSecond);
     double[] cpu = getRelativeRates(resources, Worker::cpuCores);
     double hashSeconds = Math.max(demand.getNetworkSeconds(), demand.cpuSeconds());
@@ -59,7 +92,7 @@ public record NodeWeights(List<Double> scanWeights, List<Double> hashWeights) {
                   ? Math.min(scanWeight, disk[index])
                   : scanWeight));
     }
-    return new NodeWeights(scanWeights, hashWeights);
+    return new NodeWeights(scanWeights, hashWeights, scanWeights);
   }
 
   /**

@@ -53,20 +53,22 @@ public final class TaskAssigner {
       workerTasks[workerOrder.get(task)] = task;
     }
     int[][] unrestricted = new int[problem.replicas().size()][0];
+    int[][] replicas = findUsableReplicas(problem);
+    int[] scanWorkers = assignScans(problem, replicas);
     return new TaskLayout(
         workerOrder.stream().map(problem.nodeIds()::get).toList(),
-        findTasks(assignScans(problem), workerTasks),
+        findTasks(scanWorkers, workerTasks),
         findTasks(
-            new BucketMatcher(problem.weights().hashWeights(), unrestricted).match(), workerTasks));
+            new BucketMatcher(problem.weights().hashWeights(), unrestricted).match(), workerTasks),
+        new ReplicaShares(problem.weights(), scanWorkers, replicas).divideReads(problem.nodeIds()));
   }
 
   /**
    * Returns the worker that scans each bucket. Buckets with the same replicas are interchangeable,
    * so each worker gets consecutive ones: they are adjacent in its files, which saves seeks.
    */
-  private static int[] assignScans(Problem problem) {
-    int[][] replicas = findUsableReplicas(problem);
-    int[] workers = new BucketMatcher(problem.weights().scanWeights(), replicas).match();
+  private static int[] assignScans(Problem problem, int[][] replicas) {
+    int[] workers = matchScans(problem.weights(), replicas);
     Map<List<Integer>, List<Integer>> groups =
         IntStream.range(0, workers.length)
             .boxed()
@@ -80,6 +82,14 @@ public final class TaskAssigner {
       }
     }
     return workers;
+  }
+
+  /** Starts from the match by disk rate, so that plans with either find most buckets cached. */
+  private static int[] matchScans(NodeWeights weights, int[][] replicas) {
+    int[] diskWorkers = new BucketMatcher(weights.diskWeights(), replicas).match();
+    return weights.scanWeights().equals(weights.diskWeights())
+        ? diskWorkers
+        : new BucketMatcher(weights.scanWeights(), replicas).rebalance(diskWorkers);
   }
 
   private static int[][] findUsableReplicas(Problem problem) {

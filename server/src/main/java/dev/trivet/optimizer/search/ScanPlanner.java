@@ -57,7 +57,7 @@ final class ScanPlanner {
         context.estimator().estimateSize(scan),
         new Distribution(
             tasks, Distribution.createKeys(keys), false, !keys.isEmpty() && !tasks.isSingle()),
-        Cost.ofSource(tasks.getDiskWork(diskBytes).add(tasks.getCpuWork(cpuNanos))),
+        Cost.ofSource(context.model().getScanDiskWork(diskBytes).add(tasks.getCpuWork(cpuNanos))),
         Distribution.getIds(scan.outputs()));
   }
 
