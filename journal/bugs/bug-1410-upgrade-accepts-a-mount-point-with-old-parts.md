@@ -28,6 +28,7 @@ only until the leader released them, which it did once the worker lacked no sect
 **Cost.** A worker that lacks a section at the upgrade serves nothing until the mount or `trivet format --keep-data`; before, it used
 its other disks. `LegacyDirectoryTest.equalLoadsBesideAnUnexplainedOneKeepTheirFiles` has such a worker, and now declares its directory.
 
-**Limit.** One case has [no evidence](../disk-identity.md#where-no-evidence-exists).
+**Limit.** One case has [no evidence](../disk-identity.md#where-no-evidence-exists). A directory that is too full to store `missing-sections` is refused only while the
+catalog assigns those sections to the worker.
 
 **Test.** `UpgradeMountTest`. Its cases for the three grounds failed before the fix.
