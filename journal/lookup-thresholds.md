@@ -38,3 +38,12 @@ The first run of the old version reached the benchmark's time limit before its r
 
 The first guess was a third of the time. On 24 workers, with a limit of 100, the bytes fell only from 104 to 89 MB. The likely cause is
 that an owner's 16,384 rows fill there before the threshold has formed. Other queries with a limited sort were not timed.
+
+## Other queries
+
+Of the 14 queries with a limit in `workload/queries`, `analyst`, `reports` and `operators`, the price of the threshold changes one plan on 40 workers in the keyed
+layout: `reports/d09`. In three alternating runs against `top_thresholds` disabled, which also turns off the pruning, it sent 6 to 7 MB in place of 41 to 48,
+and its last run took 0.53 s against 0.64 s.
+
+On those 40 workers at scale factor 5, q11 still sent 174 to 221 MB. Its threshold must exceed the highest shelf price before it drops a row, and with a sixth of
+the rows that happens late.

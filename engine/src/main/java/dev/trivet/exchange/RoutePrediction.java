@@ -30,8 +30,13 @@ public record RoutePrediction(int messageBytes, int hopCount) {
 
   /** Predicts an all-gather, in which every link carries one copy. */
   public static RoutePrediction predictBroadcast(Sizing sizing, int workerCount) {
-    int edgeCount = RelayGraph.createAllGather(workerCount, 0).outputs().size();
+    int edgeCount = countBroadcastEdges(workerCount);
     return new RoutePrediction(predictRelayBytes(sizing, edgeCount, BroadcastExchange.WINDOW), 1);
+  }
+
+  /** Returns the number of workers to which each one sends in an all-gather. */
+  public static int countBroadcastEdges(int workerCount) {
+    return RelayGraph.createAllGather(workerCount, 0).outputs().size();
   }
 
   private static int predictRelayBytes(Sizing sizing, int edgeCount, int window) {

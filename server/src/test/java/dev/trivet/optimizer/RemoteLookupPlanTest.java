@@ -11,6 +11,7 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.Routing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RemoteLookupPlanTest {
@@ -48,6 +49,24 @@ class RemoteLookupPlanTest {
       })
   void choosesAnotherDistributionWhereALookupLoses(String sql) {
     assertThat(findNodes(SILTMARK.plan(sql), Join.class)).isNotEmpty().noneMatch(Join::isRemote);
+  }
+
+  /** A filter leaves fewer rows than the key has values, but some of them still share a value. */
+  @ParameterizedTest
+  @CsvSource({
+    "s.line_number > 1 AND category_id < 9, false",
+    "s.line_number = 1 AND category_id < 40, true"
+  })
+  void looksUpAFilteredTableOnlyIfItsKeyStaysUnique(String filter, boolean isRemote) {
+    String sql =
+        """
+        SELECT max(t.net_amount * t.unit_price + t.lot_id + t.product_id + s.quantity)
+        FROM sales t JOIN sales s USING (basket_id) JOIN products p ON p.product_id = s.product_id
+        WHERE %s
+        """
+            .formatted(filter);
+    OptimizedPlan plan = SILTMARK.withRandomLayout().plan(sql);
+    assertThat(findNodes(plan, Join.class).stream().anyMatch(Join::isRemote)).isEqualTo(isRemote);
   }
 
   @Test

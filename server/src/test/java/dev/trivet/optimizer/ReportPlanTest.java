@@ -5,6 +5,7 @@ import static dev.trivet.optimizer.TestPlanner.findNodes;
 import static dev.trivet.optimizer.TestPlanner.findScan;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.trivet.optimizer.explain.Explain;
 import dev.trivet.plan.Column;
@@ -107,6 +108,16 @@ class ReportPlanTest {
     assertThat(findFirstLookup(planner)).contains("lot_id");
     assertThat(findFirstLookup(planner.withSetting("disabled_optimizations", "top_thresholds")))
         .contains("basket_id");
+  }
+
+  @Test
+  void sixtyThousandKeysAreBroadcastAsAFilterToManyWorkers() {
+    TestPlanner planner = SILTMARK.withRandomLayout().withSetting("disk_rate_factor", "100");
+    assertThat(Explain.toText(planner.planQuery(3), null))
+        .filteredOn(line -> line.contains("Scan baskets"))
+        .singleElement(STRING)
+        .contains("filtered by")
+        .doesNotContain("(range)");
   }
 
   @Test

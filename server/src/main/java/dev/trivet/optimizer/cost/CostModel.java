@@ -37,6 +37,9 @@ public final class CostModel {
   /** The part of an evicted byte's read time that delays a query: journal/buffer-cache.md. */
   private static final double EVICTION_DELAY_FRACTION = 0.1;
 
+  /** Forwarding and decoding this many small blocks costs about as much as one message. */
+  private static final double BLOCKS_PER_MESSAGE_COST = 6;
+
   private static final double UNEVEN_DISK_RATIO = 1.1;
   private static final double QUERY_LATENCY_SECONDS = 0.03;
   private static final double RECEIVER_NANOS_PER_ROW = 100;
@@ -55,6 +58,7 @@ public final class CostModel {
   private final double memoryLimitBytes;
   private final Sizing smallestWorker;
   private final int broadcastMessageBytes;
+  private final int broadcastEdgeCount;
   private final Tasks scanTasks;
   private final Tasks hashTasks;
   private final Tasks everyWorker;
@@ -78,6 +82,7 @@ public final class CostModel {
     smallestWorker = new Sizing(smallest.memoryBytes(), smallest.laneCount());
     broadcastMessageBytes =
         RoutePrediction.predictBroadcast(smallestWorker, workers.size()).messageBytes();
+    broadcastEdgeCount = RoutePrediction.countBroadcastEdges(workers.size());
     scanTasks = createTasks(Owners.SCAN_TASKS, layout.getTaskCount(), layout.scanTasks());
     hashTasks = createTasks(Owners.HASH_TASKS, layout.getTaskCount(), layout.hashTasks());
     scanSecondsPerByte = findHighestLoad(computeReadShares(), Worker::diskBytesPerSecond);
@@ -318,8 +323,11 @@ public final class CostModel {
   public Work getBroadcastWork(RowSize rows) {
     double remoteBytes = rows.getEncodedBytes() * (1 - 1.0 / workers.size());
     double linkSeconds = remoteBytes * everyWorker.linkSecondsPerByte();
+    // A relay merges the workers' last blocks into one message and one credit for each edge.
+    double lastMessageCount =
+        Math.min(workers.size(), 2 * broadcastEdgeCount + workers.size() / BLOCKS_PER_MESSAGE_COST);
     double messageCount =
-        2 + Math.min(workers.size(), remoteBytes / 1024) + remoteBytes / broadcastMessageBytes;
+        2 + Math.min(lastMessageCount, remoteBytes / 1024) + remoteBytes / broadcastMessageBytes;
     Work cpuWork =
         everyWorker.getCpuWork(
             CpuCosts.getTransferNanos(rows) + messageCount * CpuCosts.MESSAGE_NANOS);

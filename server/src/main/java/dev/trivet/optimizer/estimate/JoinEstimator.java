@@ -223,6 +223,11 @@ public final class JoinEstimator {
         estimateRowCount(mask));
   }
 
+  /** See {@link UniqueKeyJoins#hasRepeatedKeys}. */
+  public boolean hasRepeatedKeys(List<Expression> keys, long mask) {
+    return uniqueKeys.hasRepeatedKeys(keys, mask, allColumns);
+  }
+
   private double countPossibleCombinations(List<Expression> keys) {
     List<Column> columns =
         keys.stream().filter(Column.class::isInstance).map(Column.class::cast).toList();

@@ -95,6 +95,24 @@ public final class ScanEstimator {
     return keys;
   }
 
+  /** Returns the distinct values of {@code column} in the whole table, NULL included. */
+  double countTableValues(Column column) {
+    return requireNonNull(unfiltered.get(column)).countGroups();
+  }
+
+  /**
+   * Returns whether a key with {@code valueCount} values in the table can be unique in this scan.
+   * Only a column that the filter sets to one value separates the rows of a key reliably.
+   */
+  boolean mayHaveUniqueKey(double valueCount) {
+    double combinationCount = valueCount;
+    for (Column column : columns) {
+      combinationCount *=
+          countListedValues(findConjunctsOn(column)) == 1 ? countTableValues(column) : 1;
+    }
+    return combinationCount >= MIN_UNIQUE_FRACTION * getTableRowCount();
+  }
+
   /** Returns the stored bytes of the scan's columns in one replica. */
   public double getStoredBytes() {
     return (double)

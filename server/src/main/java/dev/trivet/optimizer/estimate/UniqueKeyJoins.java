@@ -1,7 +1,10 @@
 package dev.trivet.optimizer.estimate;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
@@ -84,6 +87,47 @@ final class UniqueKeyJoins {
       }
     }
     return 0;
+  }
+
+  /**
+   * Returns whether {@code keys} have too few values for the rows of a table that can add rows to
+   * the join of {@code mask}. Filters and joins leave some of such duplicates, however few rows
+   * pass.
+   */
+  boolean hasRepeatedKeys(List<Expression> keys, long mask, Estimate columns) {
+    long sourceMask = mask;
+    long lookupMask;
+    while ((lookupMask = findLookupInput(sourceMask, sourceMask)) != 0) {
+      sourceMask &= ~lookupMask;
+    }
+    for (long rest = sourceMask; rest != 0; rest &= rest - 1) {
+      long inputMask = Long.lowestOneBit(rest);
+      if (graph.getNodes(inputMask).getFirst() instanceof Scan scan
+          && !estimator
+              .getScanEstimator(scan)
+              .mayHaveUniqueKey(countTableValues(keys, inputMask, columns))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns an upper bound of the values of {@code keys} before filters, which may be infinite. */
+  private double countTableValues(List<Expression> keys, long inputMask, Estimate columns) {
+    double count = 1;
+    for (Expression key : keys) {
+      ColumnEstimate.Origin origin =
+          key instanceof Column column
+              ? columns
+                  .getColumn(requireNonNullElse(graph.findEqualColumn(column, inputMask), column))
+                  .origin()
+              : null;
+      count *=
+          origin == null
+              ? Double.POSITIVE_INFINITY
+              : origin.scan().countTableValues(origin.column());
+    }
+    return count;
   }
 
   boolean isKeyColumn(Column column) {

@@ -8,6 +8,7 @@ import dev.trivet.optimizer.cost.LookupCost;
 import dev.trivet.optimizer.cost.Tasks;
 import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.plan.Column;
+import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode.Join;
@@ -137,8 +138,11 @@ final class RemoteLookups {
     return size.stringCount() == 0 && size.packedBits() <= maxBits;
   }
 
+  /** One duplicate makes the lookup send whole rows, without a runtime filter. */
   private static boolean hasUniqueBuildKeys(JoinProblem problem, RowSize build) {
-    return problem.countBuildKeys() >= MIN_DISTINCT_FRACTION * build.rowCount();
+    List<Expression> keys = JoinProblem.getDefinitions(problem.keys(), JoinProblem.Side.BUILD);
+    return problem.countBuildKeys() >= MIN_DISTINCT_FRACTION * build.rowCount()
+        && !problem.estimator().hasRepeatedKeys(keys, problem.buildMask());
   }
 
   /** Requests have no credits, so they must not converge on a few owners. */
