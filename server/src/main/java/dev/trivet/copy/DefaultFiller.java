@@ -1,31 +1,59 @@
 package dev.trivet.copy;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.Vector;
-import dev.trivet.expression.ExpressionCompiler;
-import dev.trivet.expression.kernel.CompiledExpression;
+import dev.trivet.columnar.BatchSink;
+import dev.trivet.columnar.DataType;
+import dev.trivet.expression.CompiledProjections;
+import dev.trivet.plan.Column;
+import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** Gives columns that the input lacks their defaults. One thread uses it at a time. */
-public final class DefaultFiller {
-  private final Map<Integer, CompiledExpression> evaluators = new HashMap<>();
+public final class DefaultFiller implements Consumer<Batch> {
+  private final CompiledProjections projection;
+  private final BatchSink output;
 
-  /** Fills those columns of {@code defaults}, by index, that are {@code isAbsent}. */
-  public DefaultFiller(Map<Integer, Expression> defaults, IntPredicate isAbsent) {
-    defaults.forEach(
-        (index, value) -> {
-          if (isAbsent.test(index)) {
-            evaluators.put(index, ExpressionCompiler.compile(value, List.of()));
+  private DefaultFiller(List<Expression> values, List<Column> input, Consumer<Batch> sink) {
+    projection = new CompiledProjections(List.of(values), input);
+    output =
+        new BatchSink() {
+          @Override
+          public void accept(Batch batch) {
+            sink.accept(batch);
           }
-        });
+
+          @Override
+          public void finish() {}
+        };
+  }
+
+  /**
+   * Returns a sink that fills those columns of {@code defaults}, by index, that are {@code
+   * isAbsent}.
+   */
+  public static Consumer<Batch> wrapSink(
+      List<DataType> types,
+      Map<Integer, Expression> defaults,
+      IntPredicate isAbsent,
+      Consumer<Batch> sink) {
+    if (defaults.keySet().stream().noneMatch(isAbsent::test)) {
+      return sink;
+    }
+    ColumnAllocator allocator = new ColumnAllocator();
+    List<Column> input = types.stream().map(type -> allocator.allocate("field", type)).toList();
+    List<Expression> values = new ArrayList<>(input);
+    defaults.keySet().stream()
+        .filter(isAbsent::test)
+        .forEach(index -> values.set(index, defaults.get(index)));
+    return new DefaultFiller(values, input, sink);
   }
 
   /**
@@ -41,14 +69,9 @@ public final class DefaultFiller {
     return layout.withColumns(columns);
   }
 
-  /** The result is valid until the next call, and no longer than {@code batch}. */
-  public Batch fillBatch(Batch batch) {
-    if (evaluators.isEmpty()) {
-      return batch;
-    }
-    Batch noColumns = new Batch(batch.rowCount(), new Vector[0]);
-    Vector[] vectors = batch.columns().clone();
-    evaluators.forEach((index, evaluator) -> vectors[index] = evaluator.evaluate(noColumns));
-    return new Batch(batch.rowCount(), vectors);
+  /** Passes {@code batch} on in slices whose defaults have a bounded size. */
+  @Override
+  public void accept(Batch batch) {
+    projection.project(batch, output);
   }
 }

@@ -9,6 +9,7 @@ public enum PgType {
   NAME(19, 1003, 64, 'S', DataType.TEXT),
   INT8(20, 1016, 8, 'N', DataType.BIGINT),
   INT2(21, 1005, 2, 'N', DataType.SMALLINT),
+  INT2VECTOR(22, 1006, -1, 'A', DataType.TEXT),
   INT4(23, 1007, 4, 'N', DataType.INTEGER),
   TEXT(25, 1009, -1, 'S', DataType.TEXT),
   OID(26, 1028, 4, 'N', DataType.INTEGER),

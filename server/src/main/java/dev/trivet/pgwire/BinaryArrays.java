@@ -40,6 +40,7 @@ final class BinaryArrays {
                   : encodeArray(
                       new String(texts.copyValue(row), StandardCharsets.UTF_8),
                       elementType,
+                      format.columns().get(column).isVector(),
                       format.zone());
           builder.appendRows(
               Constants.toVector(new Constant(DataType.TEXT, null, value)), new int[1], 0, 1);
@@ -50,18 +51,19 @@ final class BinaryArrays {
     return new Batch(batch.rowCount(), vectors);
   }
 
-  private static Bytes encodeArray(String text, PgType elementType, ZoneId zone) {
+  private static Bytes encodeArray(String text, PgType elementType, boolean isVector, ZoneId zone) {
     List<Constant> elements = new ArrayList<>();
-    new ArrayLiteralParser(text, 0).parseElements(elements::add);
+    new ArrayLiteralParser(isVector ? "{" + text.replace(' ', ',') + "}" : text, 0)
+        .parseElements(elements::add);
     int hasNull = elements.stream().anyMatch(Constant::isNull) ? 1 : 0;
-    // One dimension, whose lower bound is one.
+    // The header ends with the length and the lower bound of the only dimension.
     ByteBuf output =
         Unpooled.buffer()
             .writeInt(1)
             .writeInt(hasNull)
             .writeInt(elementType.getOid())
             .writeInt(elements.size())
-            .writeInt(1);
+            .writeInt(isVector ? 0 : 1);
     TextFormat elementFormat = new TextFormat(elementType.getDataType(), zone);
     ValueCodec codec = new ValueCodec(elementFormat, true);
     for (Constant element : elements) {

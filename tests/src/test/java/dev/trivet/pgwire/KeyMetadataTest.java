@@ -58,6 +58,14 @@ class KeyMetadataTest extends SqlClientTestBase {
       assertThat(rows.getArray(1).getArray()).isEqualTo(new Short[] {2, 1});
       assertThat(rows.getArray(2).getArray()).isEqualTo(new String[] {null, "b \""});
     }
+    // The ODBC driver crashes unless this column has its type.
+    try (Statement query = client.connection().createStatement();
+        ResultSet rows =
+            query.executeQuery(
+                "SELECT indkey FROM pg_index WHERE indrelid = 'binary_key'::regclass")) {
+      assertThat(rows.getMetaData().getColumnTypeName(1)).isEqualTo("int2vector");
+      assertThat(SqlClient.readRows(rows)).containsExactly("2 1");
+    }
     client.execute("DROP TABLE binary_key");
   }
 

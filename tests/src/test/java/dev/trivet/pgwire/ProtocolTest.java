@@ -29,6 +29,27 @@ class ProtocolTest extends SqlClientTestBase {
   }
 
   @Test
+  void alterationInAutocommitFailsAfterALoadBeforeItsSync() throws Exception {
+    client.execute("CREATE TABLE unsynced AS SELECT 1 AS id");
+    try (WireClient wire = new WireClient(cluster).logIn()) {
+      for (String alteration :
+          List.of(
+              "ALTER id TYPE text",
+              "SET DISTRIBUTED RANDOMLY",
+              "ADD c int DEFAULT 1",
+              "ALTER id SET NOT NULL")) {
+        wire.sendExtended("ALTER TABLE unsynced " + alteration);
+        wire.sendMessage('H');
+        assertThat(wire.readRepliesUntil("CE")).endsWith("C ALTER TABLE");
+        client.execute("INSERT INTO unsynced VALUES (2)");
+        wire.sendMessage('S');
+        assertThat(wire.readReplies()).containsExactly("E 40001", "Z I");
+      }
+    }
+    client.assertRows("SELECT sum(id) FROM unsynced", "9");
+  }
+
+  @Test
   void failedParseClosesTheUnnamedStatement() throws Exception {
     try (WireClient wire = new WireClient(cluster).logIn()) {
       wire.sendMessage('P', "", "SELECT 1", (short) 0);

@@ -111,11 +111,16 @@ final class WireClient implements AutoCloseable {
    * type, followed by the SQLSTATE of an error, the tag of a command or the transaction status.
    */
   List<String> readReplies() throws IOException {
+    return readRepliesUntil("ZG");
+  }
+
+  /** Like {@link #readReplies}, up to a message with one of {@code lastTypes}. */
+  List<String> readRepliesUntil(String lastTypes) throws IOException {
     List<String> replies = new ArrayList<>();
     for (int type; (type = input.read()) >= 0; ) {
       String body = new String(input.readNBytes(input.readInt() - Integer.BYTES), UTF_8);
       replies.add((char) type + summarizeBody(type, body));
-      if (type == 'Z' || type == 'G') {
+      if (lastTypes.indexOf(type) >= 0) {
         break;
       }
     }

@@ -3,7 +3,6 @@ package dev.trivet.session;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +112,7 @@ class AlterTableTest extends SqlClientTestBase {
           INSERT INTO @ TABLE @; SET DISTRIBUTED BY (note)
           UPDATE @ SET note = NULL; ADD PRIMARY KEY (note)
           DELETE FROM @; ALTER amount TYPE bigint
+          INSERT INTO @ TABLE @; ALTER amount TYPE int USING 100 * amount
           CREATE VIEW @_view AS TABLE @; ALTER id TYPE text
           """)
   void writeOfTheEarlierDefinitionFails(String sql, String alteration) throws SQLException {
@@ -157,42 +157,6 @@ class AlterTableTest extends SqlClientTestBase {
     }
 
     assertRows("TABLE @", "2|b|null|null");
-  }
-
-  @Test
-  void rewritesInAutocommitLoseNoAcknowledgedRow() throws Exception {
-    FutureTask<Integer> loads =
-        new FutureTask<>(
-            () -> {
-              int insertedCount = 0;
-              try (SqlClient other = connectWith("")) {
-                for (int attempt = 0; attempt < 30; attempt++) {
-                  insertedCount += executeUnlessConflicting(other, "INSERT INTO @ (id) VALUES (2)");
-                }
-              }
-              return insertedCount;
-            });
-    Thread.startVirtualThread(loads);
-    for (int attempt = 0; !loads.isDone(); attempt++) {
-      int _ =
-          executeUnlessConflicting(
-              client,
-              "ALTER TABLE @ ALTER id TYPE " + (attempt % 2 == 0 ? "text" : "int USING id::int"));
-    }
-    assertRows("SELECT count(*) FROM @ WHERE id = '2'", loads.get().toString());
-  }
-
-  /** Returns the count of statements that took effect. */
-  private int executeUnlessConflicting(SqlClient session, String sql) throws SQLException {
-    try {
-      session.execute(sql.replace("@", table));
-      return 1;
-    } catch (SQLException error) {
-      if (!"40001".equals(error.getSQLState())) {
-        throw error;
-      }
-      return 0;
-    }
   }
 
   @Test

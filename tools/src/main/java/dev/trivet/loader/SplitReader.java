@@ -87,8 +87,8 @@ final class SplitReader implements AutoCloseable {
    */
   void drainSplits(Map<Integer, Expression> defaults, Consumer<Batch> sink) {
     for (Split split; (split = splits.poll()) != null; ) {
-      DefaultFiller filler = new DefaultFiller(defaults, split.absentColumns()::contains);
-      readSplit(split, batch -> sink.accept(filler.fillBatch(batch)));
+      readSplit(
+          split, DefaultFiller.wrapSink(types, defaults, split.absentColumns()::contains, sink));
     }
   }
 

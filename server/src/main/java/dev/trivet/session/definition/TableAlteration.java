@@ -213,7 +213,8 @@ public final class TableAlteration {
     if (!layout.storesRowsLike(table.layout())) {
       removeRows();
     }
-    if (!layout.equals(table.layout())) {
+    // Even with the same layout, a rewrite must fail the writes that began before it.
+    if (needsRewrite || !layout.equals(table.layout())) {
       stageChange(new Change.RedefineTable(tableId, layout, table.getConstraints()));
     }
   }

@@ -2,6 +2,7 @@ package dev.trivet.session.result;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.pgcatalog.PgType;
+import dev.trivet.sql.binder.ArrayType;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +17,23 @@ public record ResultColumn(
   }
 
   public static ResultColumn of(
-      String name, DataType type, DataType declaredType, @Nullable DataType elementType) {
+      String name, DataType type, DataType declaredType, @Nullable ArrayType array) {
+    if (array == null) {
+      return new ResultColumn(name, type, PgType.of(type), PgType.getModifier(declaredType), null);
+    }
     return new ResultColumn(
         name,
         type,
-        PgType.of(type),
-        PgType.getModifier(declaredType),
-        elementType == null ? null : PgType.of(elementType));
+        array.isVector() ? PgType.INT2VECTOR : PgType.of(type),
+        -1,
+        PgType.of(array.elementType()));
+  }
+
+  public boolean isVector() {
+    return pgType == PgType.INT2VECTOR;
   }
 
   public int getTypeOid() {
-    return elementType == null ? pgType.getOid() : elementType.getArrayOid();
+    return elementType == null || isVector() ? pgType.getOid() : elementType.getArrayOid();
   }
 }

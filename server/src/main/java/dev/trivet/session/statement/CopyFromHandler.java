@@ -2,6 +2,7 @@ package dev.trivet.session.statement;
 
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.Batch;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.CopyFormat;
 import dev.trivet.copy.DefaultFiller;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 
@@ -48,9 +50,10 @@ record CopyFromHandler(Statement.CopyFrom copy) implements StatementHandler {
             fieldIndexes,
             fieldNames.size(),
             type -> format.createParser(new TextFormat(type, zone)));
-    DefaultFiller filler = new DefaultFiller(defaults, isAbsent);
+    UnaryOperator<Consumer<Batch>> fillDefaults =
+        sink -> DefaultFiller.wrapSink(table.layout().getTypes(), defaults, isAbsent, sink);
     return loads.finishLoad(
-        "COPY " + loads.loadRows(load, table, rows, filler::fillBatch, UnaryOperator.identity()));
+        "COPY " + loads.loadRows(load, table, rows, fillDefaults, UnaryOperator.identity()));
   }
 
   private static int[] findFieldIndexes(Table table, List<String> fieldNames) {

@@ -16,6 +16,7 @@ import dev.trivet.session.result.Result;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.storage.table.TableLayout;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** The steps that the handlers of statements which add rows to a table share. */
@@ -85,7 +86,7 @@ record LoadCommands(StatementContext context, QueryRecord record) {
       Optional<OpenLoad> load,
       Table table,
       BatchReader rows,
-      UnaryOperator<Batch> fillDefaults,
+      UnaryOperator<Consumer<Batch>> fillDefaults,
       UnaryOperator<RowChecksum> addSource) {
     RowChecksum checksum =
         load.map(open -> writeRows(open, table, rows, fillDefaults))
@@ -98,16 +99,17 @@ record LoadCommands(StatementContext context, QueryRecord record) {
 
   /** If this throws, the rollback of the transaction aborts the load. */
   private RowChecksum writeRows(
-      OpenLoad load, Table table, BatchReader rows, UnaryOperator<Batch> fillDefaults) {
+      OpenLoad load, Table table, BatchReader rows, UnaryOperator<Consumer<Batch>> fillDefaults) {
     record.setRowCount(0);
     LoadedRows sent = load.getWorkerRows();
+    Consumer<Batch> sink = fillDefaults.apply(load::writeRows);
     return sent != null
         ? new RowChecksum(sent.summary().getRowCount(), sent.hashSum())
         : RowChecksum.computeChecksum(
             table,
             rows,
             batch -> {
-              load.writeRows(fillDefaults.apply(batch));
+              sink.accept(batch);
               record.setRowCount(record.getRowCount() + batch.rowCount());
             });
   }

@@ -39,7 +39,7 @@ final class BindContext {
   private final PlanContext plans;
   private final Set<Long> relationIds = new HashSet<>();
   private final Map<Expression, DataType> arrayElementTypes = new HashMap<>();
-  private final IdentityHashMap<SqlExpression, Column> setPositions = new IdentityHashMap<>();
+  private final IdentityHashMap<SqlExpression, Expression> setElements = new IdentityHashMap<>();
   private final WrittenForms writtenForms = new WrittenForms();
   private final ExpressionMatcher matcher;
   private final List<Column> references = new ArrayList<>();
@@ -112,9 +112,9 @@ final class BindContext {
     return arrayElementTypes;
   }
 
-  /** Returns the modifiable position column of each call that {@link CatalogSetCalls} expanded. */
-  IdentityHashMap<SqlExpression, Column> getSetPositions() {
-    return setPositions;
+  /** Returns the modifiable value of each call that {@link CatalogSetCalls} expanded. */
+  IdentityHashMap<SqlExpression, Expression> getSetElements() {
+    return setElements;
   }
 
   NameResolver getResolver() {

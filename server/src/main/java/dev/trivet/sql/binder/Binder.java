@@ -289,7 +289,7 @@ public final class Binder {
         relation.names(),
         context.getPlans().getAllocator(),
         Set.copyOf(context.getRelationIds()),
-        CatalogArrays.findElementTypes(context, root, relation.columns()),
+        CatalogArrays.findArrayTypes(context, root, relation.columns()),
         context.getPlans().getRecursiveTables().stream()
             .map(table -> table.mapTerms(this::deferErrorsIfGuarded))
             .toList(),

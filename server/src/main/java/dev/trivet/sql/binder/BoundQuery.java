@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param declaredTypes the type of each result column in PostgreSQL, which omits inferred modifiers
  * @param names the client's name for each result column
  * @param relationIds the tables and views that the text names directly, on which a view depends
- * @param elementTypes of those result columns that hold the text of an array
+ * @param arrayTypes of those result columns that hold the text of an array
  * @param recursiveTables those that {@code root} can scan, each after those that it reads
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
  *     needs, runs slower plans in which it cannot
@@ -30,7 +30,7 @@ public record BoundQuery(
     List<String> names,
     ColumnAllocator allocator,
     Set<Long> relationIds,
-    Map<Column, DataType> elementTypes,
+    Map<Column, ArrayType> arrayTypes,
     List<RecursiveTable> recursiveTables,
     @Nullable GuardedRetry guardedQuery) {
   /** Returns a query of the same statement. {@code plan} must scan no recursive table. */

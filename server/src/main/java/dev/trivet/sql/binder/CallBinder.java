@@ -146,7 +146,7 @@ final class CallBinder {
   }
 
   private Optional<Expression> bindCatalogArrayCall(FunctionCall call) {
-    Column setPosition = context.getSetPositions().get(call);
+
     boolean isAggregate =
         call.name().equals("array_agg")
             && context.isCatalogRead()
@@ -154,8 +154,8 @@ final class CallBinder {
             && call.window() == null
             && !call.distinct()
             && !call.withinGroup();
-    if (setPosition == null && !isAggregate && !call.name().equals(SqlExpression.FIELD_SELECTION)) {
-      return Optional.empty();
+    if (!isAggregate && !call.name().equals(SqlExpression.FIELD_SELECTION)) {
+      return Optional.ofNullable(context.getSetElements().get(call));
     }
     CatalogArrays arrays = new CatalogArrays(context, call.name(), call.position());
     Expression operand = expressions.resolveUntyped(expressions.bind(call.arguments().getFirst()));
@@ -177,9 +177,7 @@ final class CallBinder {
               text -> bindAggregate(join, List.of(text, Constant.ofString(DataType.TEXT, ",")))));
     }
     return Optional.of(
-        setPosition == null
-            ? arrays.bindField(operand, ((SqlExpression.Literal) call.arguments().getLast()).text())
-            : arrays.bindSetElement(call.name(), operand, setPosition));
+        arrays.bindField(operand, ((SqlExpression.Literal) call.arguments().getLast()).text()));
   }
 
   private static int countVolatileCalls(List<Expression> operands) {

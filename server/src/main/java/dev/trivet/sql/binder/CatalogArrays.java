@@ -29,7 +29,8 @@ final class CatalogArrays {
 
   private static final Set<String> VECTOR_COLUMNS =
       Set.of("indkey", "indclass", "indcollation", "indoption");
-  private static final Set<String> INTEGER_ARRAY_COLUMNS = Set.of("conkey", "confkey");
+  private static final Set<String> SMALLINT_COLUMNS =
+      Set.of("conkey", "confkey", "indkey", "indoption");
 
   private static final String LENGTH =
       "CASE WHEN $1 <> '{}' THEN length($1) - length(replace($1, ',', '')) + 1 END";
@@ -46,6 +47,14 @@ final class CatalogArrays {
           LENGTH,
           "array_upper",
           LENGTH,
+          "array_lower",
+          "CASE WHEN $1 <> '{}' THEN 1 END",
+          "array_position",
+          "nullif(length(regexp_replace(left("
+              + DELIMITED
+              + ", position(',' || $2 || ',' IN "
+              + DELIMITED
+              + ")), '[^,]', '', 'g')), 0)",
           "array_to_string",
           "replace(btrim($1, '{}'), ',', $2)",
           "array_contains",
@@ -73,7 +82,9 @@ final class CatalogArrays {
       return bindElement(
           array, isVector(array) ? expandBody("$1 + 1", arguments.getLast()) : arguments.getLast());
     }
-    String offset = name.equals("array_upper") && isVector(array) ? " - 1" : "";
+    boolean returnsSubscript =
+        List.of("array_lower", "array_upper", "array_position").contains(name);
+    String offset = returnsSubscript && isVector(array) ? " - 1" : "";
     return expandBody(body + offset, normalizeArray(array), arguments.getLast());
   }
 
@@ -93,7 +104,8 @@ final class CatalogArrays {
   Expression bindSetElement(String name, Expression array, Column position) {
     return switch (name) {
       case "unnest" -> bindElement(array, position);
-      case "generate_subscripts" -> isVector(array) ? expandBody("$1 - 1", position) : position;
+      case "generate_subscripts", "generate_series" ->
+          isVector(array) ? expandBody("$1 - 1", position) : position;
       default ->
           expandBody("'(' || $1 || ',' || $2 || ')'", bindElement(array, position), position);
     };
@@ -120,10 +132,10 @@ final class CatalogArrays {
   }
 
   /**
-   * Returns the element type of each of {@code columns} that lists the columns of a constraint, or
-   * is a result of {@code array_agg}.
+   * Returns the type of each of {@code columns} that lists the columns of a constraint, or is a
+   * result of {@code array_agg}.
    */
-  static Map<Column, DataType> findElementTypes(
+  static Map<Column, ArrayType> findArrayTypes(
       BindContext context, PlanNode root, List<Column> columns) {
     if (!context.isCatalogRead()) {
       return Map.of();
@@ -141,18 +153,19 @@ final class CatalogArrays {
             .flatMap(rows -> rows.outputs().stream())
             .filter(column -> column.type().isString())
             .collect(Collectors.toSet());
-    Map<Column, DataType> types = new HashMap<>();
+    Map<Column, ArrayType> types = new HashMap<>();
     for (Column column : columns) {
       Expression value = column;
       while (definitions.containsKey(value)) {
         value = definitions.get(value);
       }
-      DataType type =
-          hasIntegerElements(value) && !isVector(value) && sourceColumns.contains(value)
-              ? DataType.SMALLINT
-              : context.getArrayElementTypes().get(value);
-      if (type != null) {
-        types.put(column, type);
+      DataType elementType = context.getArrayElementTypes().get(value);
+      if (elementType != null) {
+        types.put(column, new ArrayType(elementType, false));
+      } else if (value instanceof Column source
+          && sourceColumns.contains(source)
+          && SMALLINT_COLUMNS.contains(source.name())) {
+        types.put(column, new ArrayType(DataType.SMALLINT, isVector(source)));
       }
     }
     return types;
@@ -160,7 +173,7 @@ final class CatalogArrays {
 
   static boolean hasIntegerElements(Expression array) {
     return isVector(array)
-        || (array instanceof Column column && INTEGER_ARRAY_COLUMNS.contains(column.name()));
+        || (array instanceof Column column && SMALLINT_COLUMNS.contains(column.name()));
   }
 
   private static boolean isVector(Expression array) {

@@ -13,6 +13,7 @@ import dev.trivet.sql.planner.PlanBuilder;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -36,12 +37,11 @@ final class CatalogSetCalls {
     }
     Map<FunctionCall, Expression> arrays = new LinkedHashMap<>();
     for (QueryBody.SelectItem item : items) {
-      if (unwrapField(item.expression()) instanceof FunctionCall call
-          && FUNCTIONS.contains(call.name())
-          && !call.arguments().isEmpty()
-          && call.arguments().getFirst() instanceof SqlExpression.ColumnName name
-          && CatalogArrays.hasIntegerElements(scope.resolveColumn(name))) {
-        arrays.put(call, scope.resolveColumn(name));
+      if (unwrapField(item.expression()) instanceof FunctionCall call) {
+        findArrayName(call)
+            .map(scope::resolveColumn)
+            .filter(CatalogArrays::hasIntegerElements)
+            .ifPresent(array -> arrays.put(call, array));
       }
     }
     if (arrays.isEmpty()) {
@@ -64,8 +64,34 @@ final class CatalogSetCalls {
             .toList();
     Typing typing = context.getTyping();
     builder.addFilter(typing.resolveCall("<=", position, typing.resolveCall("greatest", lengths)));
-    arrays.keySet().forEach(call -> context.getSetPositions().put(call, position));
+    arrays.forEach(
+        (call, array) ->
+            context
+                .getSetElements()
+                .put(call, catalog.bindSetElement(call.name(), array, position)));
     return true;
+  }
+
+  /** Of {@code generate_series}, only the form that runs over the subscripts of a column counts. */
+  private static Optional<SqlExpression.ColumnName> findArrayName(FunctionCall call) {
+    if (!call.name().equals("generate_series") || call.arguments().size() != 2) {
+      return findFirstColumn(call, FUNCTIONS);
+    }
+    Optional<String> lower =
+        findFirstColumn(call.arguments().getFirst(), Set.of("array_lower"))
+            .map(SqlExpression.ColumnName::name);
+    return findFirstColumn(call.arguments().getLast(), Set.of("array_upper"))
+        .filter(upper -> lower.equals(Optional.of(upper.name())));
+  }
+
+  private static Optional<SqlExpression.ColumnName> findFirstColumn(
+      SqlExpression expression, Set<String> functionNames) {
+    return expression instanceof FunctionCall call
+            && functionNames.contains(call.name())
+            && !call.arguments().isEmpty()
+            && call.arguments().getFirst() instanceof SqlExpression.ColumnName name
+        ? Optional.of(name)
+        : Optional.empty();
   }
 
   private static SqlExpression unwrapField(SqlExpression expression) {

@@ -45,7 +45,7 @@ final class UnsupportedSyntax {
               + "|ON (?:ALL )?(?:SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE)S?"
               + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|USING INDEX|EXCLUDE USING"
               + "|NULLS (?:NOT )?DISTINCT|ALTER CONSTRAINT|SET (?:STATISTICS|STORAGE|COMPRESSION)"
-              + "|CHECK|GENERATED|INHERITS|TABLESPACE|OVERRIDING"
+              + "|DROP (?:IDENTITY|EXPRESSION)|ADD GENERATED|CHECK|GENERATED|INHERITS|TABLESPACE|OVERRIDING"
               + "|PARTITION (?:OF|BY (?:RANGE|LIST|HASH))|EXCLUDE (?:CURRENT ROW|GROUP|TIES|NO OTHERS)"
               + "|ROWS FROM|(?:FROM|TO) PROGRAM|SCROLL|WITH (?:CASCADED |LOCAL )?CHECK OPTION"
               + "|IS (?:NOT )?(?:NORMALIZED|DOCUMENT)|BIT VARYING|VALID UNTIL|CONNECTION LIMIT)\\b.*",
@@ -80,6 +80,9 @@ final class UnsupportedSyntax {
   private static Optional<String> findByPrecedingTokens(List<Token> tokens, int index) {
     if (NEGATIVE_SCALE.matcher(getText(tokens, Math.max(0, index - 4))).matches()) {
       return Optional.of("a negative scale");
+    }
+    if (getText(tokens, Math.max(0, index - 1)).matches("SET \\( \\w+ =.*")) {
+      return Optional.of("a storage parameter list");
     }
     int listStart = index;
     while (listStart > 0 && !tokens.get(listStart).getText().equals("(")) {
