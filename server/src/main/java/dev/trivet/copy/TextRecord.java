@@ -67,7 +67,7 @@ public final class TextRecord {
     return index == letters.length();
   }
 
-  /** Only {@link CsvRecordReader} reports quotes. */
+  /** Only the file loader's readers report quotes. */
   public boolean hasQuotedField() {
     return hasQuotedField;
   }
@@ -105,6 +105,28 @@ public final class TextRecord {
     hasQuotedField = false;
   }
 
+  /**
+   * Resets this record, and returns its array, to which the caller writes up to {@code maxBytes}.
+   */
+  byte[] resetForBytes(long newLineNumber, int maxBytes) {
+    reset(newLineNumber);
+    if (data.length < maxBytes) {
+      data = HeapAccount.growBytes(data, maxBytes);
+    }
+    return data;
+  }
+
+  /** Ends a field at {@code end} of that array. Returns false if there are too many fields. */
+  boolean tryEndField(int end, boolean isNull) {
+    if (fieldCount == nulls.length) {
+      return false;
+    }
+    length = end;
+    nulls[fieldCount++] = isNull;
+    offsets[fieldCount] = end;
+    return true;
+  }
+
   void markQuotedField() {
     hasQuotedField = true;
   }
@@ -133,11 +155,9 @@ public final class TextRecord {
   }
 
   void endField(boolean isNull) {
-    if (fieldCount == nulls.length) {
+    if (!tryEndField(length, isNull)) {
       throw createLimitError(nulls.length + " fields");
     }
-    nulls[fieldCount++] = isNull;
-    offsets[fieldCount] = length;
   }
 
   private TrivetException createLimitError(String limit) {

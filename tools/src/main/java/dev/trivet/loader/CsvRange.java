@@ -1,5 +1,6 @@
 package dev.trivet.loader;
 
+import dev.trivet.copy.ByteWords;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,7 +70,9 @@ record CsvRange(long startOffset, long endOffset, long precedingLineCount) {
 
     /** Returns the index after the next line feed that ends a record, or -1. */
     int findRecordEnd(byte[] data, int start, int end) {
-      for (int i = start; i < end; i++) {
+      for (int i = skipOrdinaryBytes(data, start, end);
+          i < end;
+          i = skipOrdinaryBytes(data, i + 1, end)) {
         byte next = data[i];
         byte before = i == start ? previous : data[i - 1];
         if (next == '"') {
@@ -87,6 +90,18 @@ record CsvRange(long startOffset, long endOffset, long precedingLineCount) {
       }
       previous = start < end ? data[end - 1] : previous;
       return -1;
+    }
+
+    /** Returns an index that is not after the next quote or line break. */
+    private static int skipOrdinaryBytes(byte[] data, int start, int end) {
+      int index = start;
+      for (; index + Long.BYTES <= end; index += Long.BYTES) {
+        int count = ByteWords.findLineBreakOr(ByteWords.readWord(data, index), (byte) '"');
+        if (count < Long.BYTES) {
+          return index + count;
+        }
+      }
+      return index;
     }
 
     private void scanQuote(byte before) {

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.copy.CopyFormat;
-import dev.trivet.copy.CsvRecordReader;
 import dev.trivet.copy.RecordReader;
 import dev.trivet.copy.TextRecord;
+import dev.trivet.copy.Utf8CsvReader;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.FilterInputStream;
@@ -36,7 +36,7 @@ final class CsvSource implements RecordReader, AutoCloseable {
   private final RangeInputStream stored;
   private final InputStream input;
   private final Charset charset;
-  private final CsvRecordReader records;
+  private final Utf8CsvReader records;
 
   CsvSource(Path file, CsvRange range, char delimiter, boolean padded, FileOptions options)
       throws IOException {
@@ -52,7 +52,7 @@ final class CsvSource implements RecordReader, AutoCloseable {
       charset = isStart ? consumeByteOrderMark(input, options.charset()) : UTF_8;
       CopyFormat format =
           new CopyFormat(CopyFormat.Kind.CSV, delimiter, '"', options.nullText(), false, charset);
-      records = new CsvRecordReader(input, format, range.precedingLineCount(), padded);
+      records = new Utf8CsvReader(input, format, range.precedingLineCount(), padded);
     } catch (IOException | RuntimeException error) {
       stored.close();
       throw error;
