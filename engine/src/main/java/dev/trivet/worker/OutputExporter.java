@@ -20,7 +20,7 @@ record OutputExporter(FragmentService worker, ExportOutput request) {
   private static final double MEMORY_FRACTION = 0.1;
 
   /** A lane needs this much of the pool, so that its buffers for S3 fit too. */
-  private static final long MIN_POOL_BYTES_PER_LANE = 64 << 20;
+  private static final long MIN_POOL_BYTES_PER_LANE = 256 << 20;
 
   /** Aborting the output's attempt, or ending {@code query}, cancels this. */
   ExportedFiles uploadRows(WorkerQuery query) {

@@ -96,7 +96,7 @@ class StagedInputsTest extends LoadTestBase {
   }
 
   @Test
-  void refusesDownloadThatEndsEarlyAndKeyOutsideItsPrefix() throws IOException {
+  void refusesShortDownloadAndEscapingKeyAndPrintsNoToken() throws IOException {
     byte[] content = "id,name\n1,a\n".getBytes(UTF_8);
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
@@ -118,6 +118,16 @@ class StagedInputsTest extends LoadTestBase {
           exchange.getResponseBody().write(body);
           exchange.close();
         });
+    server.createContext(
+        "/expired",
+        exchange -> {
+          byte[] body =
+              "<Error><Code>ExpiredToken</Code><Message>Too old</Message><Token-0>secret</Token-0></Error>"
+                  .getBytes(UTF_8);
+          exchange.sendResponseHeaders(401, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
     server.start();
     try {
       Map<String, String> options =
@@ -129,6 +139,8 @@ class StagedInputsTest extends LoadTestBase {
           .hasMessageContainingAll("s3://bucket/short/a.csv", "received 12 of the 100 bytes");
       assertThatThrownBy(() -> loadInputs(TABLE, openText(""), options, "s3://bucket/escape/"))
           .hasMessageStartingWith("s3://bucket/escape/../../a.csv: a key with the component");
+      assertThatThrownBy(() -> loadInputs(TABLE, openText(""), options, "s3://expired/"))
+          .hasMessageEndingWith("ExpiredToken: Too old");
     } finally {
       server.stop(0);
     }

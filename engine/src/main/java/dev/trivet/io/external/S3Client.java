@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Sends requests for the names below a prefix of an S3 bucket, and repeats one after a transient
@@ -27,6 +28,8 @@ import java.util.regex.Pattern;
 final class S3Client {
   static final int NOT_FOUND = 404;
   private static final Pattern PATH = Pattern.compile("s3://([\\w.-]+)(?:/+(.*?))?/*");
+
+  private static final Pattern ERROR_ELEMENT = Pattern.compile("<(Code|Message)>([^<]*)");
 
   private final Client client;
   private final String bucket;
@@ -86,7 +89,8 @@ final class S3Client {
                   verb,
                   bucket,
                   prefix + name,
-                  e.getCause() == null ? e.getMessage() : e.getCause()),
+                  omitRequestDetails(
+                      String.valueOf(e.getCause() == null ? e.getMessage() : e.getCause()))),
           e);
     }
   }
@@ -156,6 +160,19 @@ final class S3Client {
       throw new ServiceException(response.statusCode(), response.contentUtf8());
     }
     return response;
+  }
+
+  /** The other elements of an error's body may repeat the access key and the session token. */
+  private static String omitRequestDetails(String message) {
+    int bodyStart = message.indexOf('<');
+    return bodyStart < 0
+        ? message
+        : message.substring(0, bodyStart)
+            + ERROR_ELEMENT
+                .matcher(message)
+                .results()
+                .map(element -> element.group(2))
+                .collect(Collectors.joining(": "));
   }
 
   private static void checkArgument(boolean isValid, String message) {
