@@ -153,7 +153,8 @@ final class AttemptRunner {
     } else if (target instanceof ResultExport export
         && hasAllRows
         && plan.resultOrder().isEmpty()
-        && rowCount >= EXPORT_ROWS_PER_WRITER) {
+        && rowCount >= EXPORT_ROWS_PER_WRITER
+        && export.fitsWorkers(runner.membership.getUpWorkers())) {
       export.completeWrite(exportResult(output, plan.resultColumns(), export.getTarget()));
     } else {
       if (target != null) {

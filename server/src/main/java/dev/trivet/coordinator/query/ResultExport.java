@@ -1,7 +1,9 @@
 package dev.trivet.coordinator.query;
 
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.export.ExportTarget;
 import dev.trivet.export.ExportedFiles;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * An export to which the workers may upload a query's rows. Only the last attempt's files count.
  */
 public final class ResultExport implements ResultTarget {
+  /** The stored output may fill a worker's pool, except for a part of its headroom. */
+  private static final int MIN_POOL_BYTES_PER_UPLOAD_BYTE = 20;
+
   private final ExportTarget target;
   private volatile @Nullable ExportedFiles workerFiles;
 
@@ -24,6 +29,13 @@ public final class ResultExport implements ResultTarget {
   @Override
   public void discardWrite() {
     workerFiles = null;
+  }
+
+  /** Returns whether each of {@code workers} has the memory for an upload. */
+  boolean fitsWorkers(List<WorkerStatus> workers) {
+    long minBytes =
+        MIN_POOL_BYTES_PER_UPLOAD_BYTE * target.location().openStore().getUploadBufferBytes();
+    return workers.stream().allMatch(worker -> worker.memoryBytes() >= minBytes);
   }
 
   ExportTarget getTarget() {
