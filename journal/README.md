@@ -45,6 +45,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [Lookups that wait by owner](streamed-lookups.md)
 - [Striped keys for a lookup's build side](striped-keys.md)
 - [Top-N thresholds for remote lookups](lookup-thresholds.md)
+- [Checking the prices of exchanges after the kernels changed](exchange-prices.md)
 - [Joins on ranges and disjunctions](join-indexes.md)
 - [Runtime filters across the join graph](runtime-filters.md)
 - [Runtime filters by a key's range](range-filters.md)

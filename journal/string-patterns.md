@@ -65,6 +65,10 @@ so part of q01's gain may be another plan. q08 and q10 took longer, and were not
 Not done: an exchange or runtime filter still expands each key to hash its bytes, with eight table lookups and three mixes
 against one mix for an integer. Random codes also get neither an array table nor a bitmap filter.
 
+A later run at `c26e6476` gave 2.1, from 1.3 for q01 to 3.0 for q03 and q11: eight workers with fast disks and links at scale factor 3, keyed, cache on,
+one profiled run each on a loaded machine. Integer keys have gained more from the later kernels, or the load distorts the ratio. In a sample of q01 and q02 no
+method had over 6%; the largest were reads of join tables and entropy decoding.
+
 ## The limit
 
 A lot's code has 14 hexadecimal digits without order: 56 bits in each row of `sales`, where the integer takes 15 with
