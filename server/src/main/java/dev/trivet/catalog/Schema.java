@@ -13,13 +13,14 @@ public record Schema(
     implements CatalogObject {
   public static final String PUBLIC_NAME = "public";
   public static final String CATALOG_NAME = "pg_catalog";
+  public static final String INFORMATION_NAME = "information_schema";
 
   /** The name by which each session refers to its own temporary schema. */
   public static final String TEMPORARY_ALIAS = "pg_temp";
 
   /** The schemas of the system tables, which the catalog does not store. */
   public static final List<String> SYSTEM_NAMES =
-      List.of(CATALOG_NAME, "information_schema", "system");
+      List.of(CATALOG_NAME, INFORMATION_NAME, "system");
 
   /** The schema of the {@linkplain CatalogObject#isInternal internal} tables. */
   static final Schema SYSTEM =

@@ -204,8 +204,10 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
         .setValue("typcategory", type.getCategory())
         .setValue("typdelim", ",")
         .setValue("typarray", type.getArrayOid())
-        .setValue("typinput", type.getInternalName() + "in")
-        .setValue("typreceive", type.getInternalName() + "recv")
+        .setValue("typinput", type.getFunctionPrefix() + "in")
+        .setValue("typoutput", type.getFunctionPrefix() + "out")
+        .setValue("typreceive", type.getFunctionPrefix() + "recv")
+        .setValue("typsend", type.getFunctionPrefix() + "send")
         .setValue("typsqlname", type.getSqlName());
   }
 

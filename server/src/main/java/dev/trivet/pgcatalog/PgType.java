@@ -102,6 +102,15 @@ public enum PgType {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** Returns the start of the names of its input and output functions, such as {@code date_}. */
+  String getFunctionPrefix() {
+    return switch (this) {
+      case JSON, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID ->
+          getInternalName() + "_";
+      default -> getInternalName();
+    };
+  }
+
   /** Returns the name that {@code format_type} gives, such as {@code integer}. */
   String getSqlName() {
     return of(dataType) == this ? dataType.toString() : getInternalName();

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.security.Security;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -45,6 +46,12 @@ public final class TrivetCommand {
       description = "Print this help and exit.")
   boolean helpRequested;
 
+  @Option(
+      names = {"-V", "--version"},
+      versionHelp = true,
+      description = "Print the version and exit.")
+  boolean versionRequested;
+
   public static void main(String[] arguments) {
     for (int index = 0; index < arguments.length; index++) {
       if (arguments[index].contains("\uFFFD")) {
@@ -62,6 +69,11 @@ public final class TrivetCommand {
   /** Returns the parser. Its exit status is 0 for success, 1 for a failure and 2 for misuse. */
   public static CommandLine createCommandLine() {
     CommandLine commandLine = new CommandLine(new TrivetCommand());
+    // Only a jar has a manifest.
+    String version = TrivetCommand.class.getPackage().getImplementationVersion();
+    commandLine
+        .getCommandSpec()
+        .version("trivet " + Objects.requireNonNullElse(version, "(unpackaged)"));
     for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
       provider.getCommandClasses().forEach(commandLine::addSubcommand);
     }

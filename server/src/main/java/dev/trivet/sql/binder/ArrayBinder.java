@@ -67,6 +67,9 @@ final class ArrayBinder {
       return written.castElements(
           Casts.findCommonType("ARRAY", written.elements()), typing::castImplicitly);
     }
+    if (array instanceof SqlExpression.FunctionCall call && ArrayFunctions.isSplit(call)) {
+      return new ArrayFunctions(context, expressions).bindSplit(call);
+    }
     if (array instanceof SqlExpression.TypeCast cast && cast.type().array()) {
       TypeName name = cast.type();
       DataType type =
@@ -175,16 +178,15 @@ final class ArrayBinder {
 
   private List<Expression> parseLiteral(String text, int position) {
     List<Expression> elements = new ArrayList<>();
-    new ArrayLiteralParser(text, position)
-        .parseElements(
-            element -> {
-              elements.add(element);
-              if (elements.size() % RESERVED_ELEMENT_COUNT == 0) {
-                context
-                    .getSession()
-                    .reserveWorkingBytes(RESERVED_ELEMENT_COUNT * BYTES_PER_ELEMENT);
-              }
-            });
+    new ArrayLiteralParser(text, position).parseElements(element -> addElement(elements, element));
     return elements;
+  }
+
+  /** Appends {@code element}, and charges its memory to the statement. */
+  void addElement(List<Expression> elements, Constant element) {
+    elements.add(element);
+    if (elements.size() % RESERVED_ELEMENT_COUNT == 0) {
+      context.getSession().reserveWorkingBytes(RESERVED_ELEMENT_COUNT * BYTES_PER_ELEMENT);
+    }
   }
 }

@@ -48,7 +48,6 @@ final class CallBinder {
           "row_to_json",
           "to_json",
           "to_jsonb",
-          "string_to_array",
           "regexp_split_to_array",
           "regexp_split_to_table",
           "regexp_match",
@@ -107,6 +106,9 @@ final class CallBinder {
     if (UNSUPPORTED_FUNCTIONS.contains(name)) {
       throw SqlException.unsupported("function " + name, call.position());
     }
+    if (ArrayFunctions.SPLIT_FUNCTIONS.contains(name)) {
+      throw SqlException.unsupported("the array of " + name + " as a value", call.position());
+    }
     if (name.equals("generate_series") || name.equals("unnest")) {
       throw SqlException.unsupported(name + " outside a FROM clause", call.position());
     }
@@ -128,6 +130,9 @@ final class CallBinder {
       TypeName type = TypeName.of(name, call.position());
       return expressions.bind(
           new SqlExpression.TypeCast(call.arguments().getFirst(), type, call.position()));
+    }
+    if (ArrayFunctions.isInspection(call)) {
+      return new ArrayFunctions(context, expressions).bindInspection(call);
     }
     List<Expression> arguments = expressions.bindAll(call.arguments());
     if (name.startsWith("array_")) {

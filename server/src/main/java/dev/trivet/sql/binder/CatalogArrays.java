@@ -188,6 +188,24 @@ final class CatalogArrays {
     return new CatalogFunctions(context).expandBody(body, List.of(arguments));
   }
 
+  /** Returns an array of text constants in the catalog's form, or refuses one that has none. */
+  Constant formatArray(ArrayBinder.BoundArray array) {
+    List<String> elements =
+        array.elements().stream()
+            .map(element -> Objects.toString(((Constant) element).bytesValue(), ""))
+            .toList();
+    if (elements.size() > MAX_ELEMENT_COUNT
+        || !elements.stream().allMatch(element -> element.matches("[^,{}]+"))) {
+      throw SqlException.unsupported(
+          "an array column with more than %d elements, or one that is NULL, empty or has a comma or brace"
+              .formatted(MAX_ELEMENT_COUNT),
+          0);
+    }
+    return array.isNull()
+        ? Constant.ofNull(DataType.TEXT)
+        : Constant.ofString(DataType.TEXT, "{" + String.join(",", elements) + "}");
+  }
+
   /** Binds {@code ARRAY(query)}. */
   Expression collectRows(Relation rows) {
     PlanBuilder builder = new PlanBuilder(context.getPlans(), rows.plan());

@@ -3,9 +3,11 @@ package dev.trivet.sql.binder;
 import static dev.trivet.sql.planner.Conditions.combineDisjuncts;
 import static dev.trivet.sql.planner.Conditions.negate;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ConstantFolder;
+import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
@@ -53,6 +55,22 @@ final class ComparisonBinder {
                         && literal.text().equals("{}"));
   }
 
+  /**
+   * Returns whether this compares a {@code regproc} column of {@code pg_type} with 0. Such a column
+   * holds the function's name here, and the name of the OID 0 is "-".
+   */
+  private boolean isMissingFunctionTest(SqlExpression.Operation operation) {
+    return context.isCatalogRead()
+        && List.of("=", "<>", "!=").contains(operation.operator())
+        && operation.operands().getLast() instanceof SqlExpression.Literal literal
+        && literal.kind() == SqlExpression.LiteralKind.NUMBER
+        && literal.text().equals("0")
+        && operation.operands().getFirst() instanceof SqlExpression.ColumnName name
+        && expressions.getScope().resolveColumn(name) instanceof Column column
+        && column.type().isString()
+        && List.of("typinput", "typoutput", "typreceive", "typsend").contains(column.name());
+  }
+
   Expression bindOperation(SqlExpression.Operation operation) {
     if (isEmptyArrayTest(operation)) {
       return typing.resolveCall(
@@ -78,6 +96,10 @@ final class ComparisonBinder {
         Expressions.getChildren(test).forEach(context.getWrittenForms()::recordGenerated);
       }
       return negate(test);
+    }
+    if (isMissingFunctionTest(operation)) {
+      return typing.resolveCall(
+          operator, expressions.bind(first), Constant.ofString(DataType.TEXT, "-"));
     }
     if (!(first instanceof SqlExpression.Row) || operation.operands().size() != 2) {
       return expressions.resolveOperator(operator, expressions.bindAll(operation.operands()));

@@ -68,7 +68,7 @@ final class RelationBinder {
     if (schema == null) {
       return bindStoredRelation(identifier, resolver, reader);
     }
-    if (schema.equals(Schema.CATALOG_NAME)) {
+    if (schema.equals(Schema.CATALOG_NAME) || schema.equals(Schema.INFORMATION_NAME)) {
       context.markCatalogRead();
     }
     VirtualTable table = resolver.virtualTables().findTable(schema, name.name()).orElseThrow();

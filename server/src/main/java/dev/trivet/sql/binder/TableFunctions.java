@@ -56,6 +56,12 @@ final class TableFunctions {
       rows = bindSeries(expressions.bindAll(call.arguments()), call.position());
     } else if (call.name().equals("unnest") && argumentCount == 1) {
       rows = bindUnnest(call.arguments().getFirst());
+    } else if (ArrayFunctions.isSplit(call)) {
+      CatalogArrays catalog = new CatalogArrays(context, call.name() + " in FROM", call.position());
+      rows =
+          listValues(
+              List.of(
+                  catalog.formatArray(new ArrayFunctions(context, expressions).bindSplit(call))));
     } else {
       rows = listValues(List.of(expressions.bind(call)));
     }
