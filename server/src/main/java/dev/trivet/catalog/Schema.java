@@ -19,8 +19,7 @@ public record Schema(
   public static final String TEMPORARY_ALIAS = "pg_temp";
 
   /** The schemas of the system tables, which the catalog does not store. */
-  public static final List<String> SYSTEM_NAMES =
-      List.of(CATALOG_NAME, INFORMATION_NAME, "system");
+  public static final List<String> SYSTEM_NAMES = List.of(CATALOG_NAME, INFORMATION_NAME, "system");
 
   /** The schema of the {@linkplain CatalogObject#isInternal internal} tables. */
   static final Schema SYSTEM =

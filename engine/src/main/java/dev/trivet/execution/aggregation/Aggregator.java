@@ -26,6 +26,14 @@ public interface Aggregator extends AutoCloseable {
 
   long getRetainedBytes();
 
+  /**
+   * Returns by how much the states of {@code groupCount} groups, which include all current ones,
+   * can exceed their current size. It is 0 if a state has a fixed size, or no largest one.
+   */
+  default long getMaxGrowthBytes(long groupCount) {
+    return 0;
+  }
+
   @Override
   default void close() {}
 }

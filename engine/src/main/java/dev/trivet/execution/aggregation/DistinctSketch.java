@@ -18,7 +18,9 @@ final class DistinctSketch {
   /** The relative standard error is 0.782 divided by the square root of the register count. */
   private static final int PRECISION = 12;
 
-  private static final int REGISTER_COUNT = 1 << PRECISION;
+  /** Also the largest result of {@link #getArrayBytes}. */
+  static final int REGISTER_COUNT = 1 << PRECISION;
+
   private static final int TOKEN_MULTIPLIER = 0x9E3779B9;
   private static final int[] NO_SLOTS = {};
 

@@ -110,6 +110,11 @@ final class DistinctSketchAccumulator extends Accumulator {
     return sketchBytes + HeapFootprint.getArrayBytes(sketches.length, Integer.BYTES);
   }
 
+  @Override
+  public long getMaxGrowthBytes(long groupCount) {
+    return groupCount * (Reducer.OBJECT_BYTES + DistinctSketch.REGISTER_COUNT) - sketchBytes;
+  }
+
   private Batch selectArgument(Batch batch) {
     return new Batch(batch.rowCount(), input.getArgument(batch, 0));
   }

@@ -1,6 +1,7 @@
 package dev.trivet.execution.aggregation;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
@@ -33,6 +34,9 @@ final class FinalAggregation implements PartitionSink {
 
   /** Copying the arrays of more groups, in batches, would delay a garbage collection's start. */
   private static final int MAX_TABLE_BATCH_COUNT = 511;
+
+  /** An empty table takes rows without a reservation, so it gets few if their states can grow. */
+  private static final int MAX_UNRESERVED_ROW_COUNT = 64;
 
   private static final int MIN_SPILL_PARTITION_COUNT = 4;
   private static final int MAX_SPILL_PARTITION_COUNT = 32;
@@ -155,6 +159,18 @@ final class FinalAggregation implements PartitionSink {
   }
 
   private void aggregate(GroupStates groups, Batch batch) {
+    if (groups.getGroupCount() == 0
+        && batch.rowCount() > MAX_UNRESERVED_ROW_COUNT
+        && groups.getMaxGrowthBytes(batch.rowCount()) > 0) {
+      BatchGatherer gatherer = new BatchGatherer(fields.size());
+      aggregateRows(groups, gatherer.slice(batch, 0, MAX_UNRESERVED_ROW_COUNT));
+      aggregateRows(groups, gatherer.slice(batch, MAX_UNRESERVED_ROW_COUNT, batch.rowCount()));
+    } else {
+      aggregateRows(groups, batch);
+    }
+  }
+
+  private void aggregateRows(GroupStates groups, Batch batch) {
     if (partitions == null && !tryReserve(groups, batch.rowCount())) {
       // The write buffers take about an eighth of the table's memory. Half a request is enough.
       int bufferBytes = Math.max(SpillFile.BUFFER_BYTES, context.getSpillRequestBytes() / 2);
@@ -180,7 +196,9 @@ final class FinalAggregation implements PartitionSink {
    * that still have rows stay charged until then.
    */
   private boolean tryReserve(GroupStates groups, int rowCount) {
-    if (groups.tryReserve(rowCount)) {
+    // A group in the table never spills, so its state's largest size is reserved in advance.
+    long growthBytes = groups.getMaxGrowthBytes(rowCount);
+    if (groups.tryReserve(rowCount, growthBytes)) {
       return true;
     }
     mayBuffer = false;
@@ -188,7 +206,7 @@ final class FinalAggregation implements PartitionSink {
       buffers.releaseEmptyBuffers();
       bufferMemory.resize(Math.min(bufferMemory.getBytes(), buffers.getRetainedBytes()));
     }
-    return groups.tryReserve(rowCount);
+    return groups.tryReserve(rowCount, growthBytes);
   }
 
   private void dropBuffers() {

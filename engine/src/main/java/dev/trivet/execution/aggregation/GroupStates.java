@@ -78,6 +78,11 @@ final class GroupStates implements AutoCloseable {
 
   /** Returns whether there is memory for {@code rowCount} more groups. An empty table has it. */
   boolean tryReserve(int rowCount) {
+    return tryReserve(rowCount, 0);
+  }
+
+  /** Like the one-argument form, with {@code extraBytes} beyond the size of the groups. */
+  boolean tryReserve(int rowCount, long extraBytes) {
     if (getGroupCount() == 0) {
       return true;
     }
@@ -89,10 +94,20 @@ final class GroupStates implements AutoCloseable {
       int factor = newCapacity / capacity;
       bytes = bytes * factor + table.getIndexExcessBytes(newCapacity, factor);
     }
-    bytes = Math.max(bytes, retainedBytes + table.getGrowthBytes());
+    bytes = Math.max(bytes, retainedBytes + table.getGrowthBytes()) + extraBytes;
     return neededCapacity <= maxGroupCount
         && !hasMaxKeyBytes()
         && (bytes <= memory.getBytes() || memory.tryResize(bytes));
+  }
+
+  /** Returns by how much the states can grow, with those of {@code rowCount} more rows. */
+  long getMaxGrowthBytes(int rowCount) {
+    long groupCount = (long) getGroupCount() + (keyIndexes.length == 0 ? 0 : rowCount);
+    long bytes = 0;
+    for (Aggregator aggregator : aggregators) {
+      bytes += aggregator.getMaxGrowthBytes(groupCount);
+    }
+    return bytes;
   }
 
   /** Partitions the hash table, once. Returns false if the keys index an array instead. */
@@ -128,9 +143,9 @@ final class GroupStates implements AutoCloseable {
     }
     if (count > 0) {
       // States of variable size, such as the maximum of a string, can still grow.
-      long previousBytes = getRetainedBytes();
+      long previousBytes = getRetainedBytes() + getMaxGrowthBytes(0);
       accumulate(gatherer.filter(batch, rows, count), groups);
-      long growth = getRetainedBytes() - previousBytes;
+      long growth = getRetainedBytes() + getMaxGrowthBytes(0) - previousBytes;
       if (growth != 0) {
         memory.resize(Math.max(0, memory.getBytes() + growth));
       }
