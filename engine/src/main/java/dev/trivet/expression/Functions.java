@@ -6,6 +6,7 @@ import static dev.trivet.columnar.DataType.TEXT;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.value.Errors;
 import dev.trivet.expression.value.NumericMath;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
@@ -94,6 +95,12 @@ public final class Functions {
       case "!~~", "!~~*", "!~", "!~*" ->
           resolve("not", List.of(resolve(name.substring(1), operands, zone)), zone);
       case "||" -> resolveConcatenation(left, right, zone);
+      case "timezone" -> {
+        if (right.type().kind() == Kind.TIME) {
+          throw Errors.createUnsupported("AT TIME ZONE of a time, whose result is a timetz,");
+        }
+        yield null;
+      }
       case "nullif" -> resolveNullIf(left, right, zone);
       default -> null;
     };

@@ -40,6 +40,12 @@ class UnsupportedFunctionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"10:00, UTC"})
+  void zoneOfTimeIsRefused(String time, String zone) {
+    assertRefused("timezone", createArguments(DataType.Kind.TIME, time, zone).reversed());
+  }
+
+  @ParameterizedTest
   @CsvSource({"Infinity", "9223372036854.775"})
   void unixTimeIsRefused(String seconds) {
     assertRefused("to_timestamp", List.of(new TextFormat(DataType.DOUBLE, ZONE).parse(seconds)));

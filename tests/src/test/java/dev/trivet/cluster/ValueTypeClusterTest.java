@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** TIME, UUID and distinct-count sketches under storage changes, failures and small memory. */
+/** TIME, UUID and distinct-count sketches under storage changes and failures. */
 class ValueTypeClusterTest {
   private static final String SUMMARY =
       """
@@ -44,22 +44,6 @@ class ValueTypeClusterTest {
       cluster.startNode("worker-1");
       cluster.waitUntilReady();
       assertThat(client.selectRows(SUMMARY)).isEqualTo(expected);
-    }
-  }
-
-  /** All groups exist before any has grown, and their final sketches exceed the worker's memory. */
-  @Test
-  void sketchesThatOutgrowMemorySpill(@TempDir Path directory) throws SQLException {
-    try (InProcessCluster cluster =
-            InProcessCluster.start(
-                directory, InProcessOptions.ofWorkers(2).withMemoryBytes(24_000_000));
-        SqlClient client = new SqlClient(cluster.connect())) {
-      client.assertRows(
-          """
-          SELECT count(*), min(total) >= 259, max(total) FROM (SELECT approx_count_distinct(n) AS total
-            FROM generate_series(1, 15000 * 260) n GROUP BY n % 15000) totals\
-          """,
-          "15000|t|260");
     }
   }
 

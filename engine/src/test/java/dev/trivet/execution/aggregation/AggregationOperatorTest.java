@@ -10,6 +10,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.OperatorDriver;
 import dev.trivet.execution.TestOperatorContext;
 import dev.trivet.plan.AggregateCall;
@@ -156,6 +157,29 @@ class AggregationOperatorTest {
     assertSameRows(aggregateInTwoSteps(keys, rows, context), computeExpected(rows, keys));
     assertThat(aggregate(createNode(keys, List.of(), true), fields, rows, context))
         .hasSizeLessThanOrEqualTo(maxRowCount);
+  }
+
+  /** All groups fit while they are small, but their final sketches take 4 MB. */
+  @Test
+  void sketchesThatOutgrowThePoolSpill() {
+    List<Column> input = List.of(medium, wide);
+    List<List<Object>> rows =
+        LongStream.range(0, 300_000).mapToObj(row -> List.<Object>of(row % 1000, row)).toList();
+    PlanNode.Aggregate node =
+        new PlanNode.Aggregate(
+            OperatorDriver.createInput(input),
+            List.of(medium),
+            List.of(createCall("approx_count_distinct", null, wide)),
+            false);
+    List<Field> inputFields = OperatorDriver.createUnboundedFields(input);
+
+    assertSameRows(
+        aggregate(
+            node,
+            inputFields,
+            rows,
+            new TestOperatorContext(512, new MemoryPool(3_000_000).createGrant(2_400_000))),
+        aggregate(node, inputFields, rows, new TestOperatorContext(512, 100_000_000)));
   }
 
   /** No single batch can overflow a state, but their sum does. */
