@@ -60,6 +60,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [Packed rows from column domains](packed-rows.md)
 - [Packing text keys by their patterns](string-patterns.md)
 - [Hash aggregation](aggregation.md)
+- [Approximate distinct counts](approximate-counts.md)
 - [Aggregates and windows in cache-sized partitions](radix-partitions.md)
 - [Sorting and windows](sort-and-window.md)
 - [Skew in aggregates, windows and percentiles](skewed-operators.md)
