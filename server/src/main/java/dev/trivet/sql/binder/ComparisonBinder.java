@@ -66,8 +66,11 @@ final class ComparisonBinder {
         && literal.kind() == SqlExpression.LiteralKind.NUMBER
         && literal.text().equals("0")
         && operation.operands().getFirst() instanceof SqlExpression.ColumnName name
-        && expressions.getScope().resolveColumn(name) instanceof Column column
-        && column.type().isString()
+        && isFunctionColumn(expressions.getScope().resolveColumn(name));
+  }
+
+  private static boolean isFunctionColumn(Column column) {
+    return column.type().isString()
         && List.of("typinput", "typoutput", "typreceive", "typsend").contains(column.name());
   }
 
