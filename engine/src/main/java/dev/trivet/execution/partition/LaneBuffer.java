@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 
 /** The rows that one lane has buffered. */
 final class LaneBuffer {
@@ -71,18 +72,35 @@ final class LaneBuffer {
     return runBytes + builder.getRetainedBytes() + builder.getNextRunBytes();
   }
 
+  boolean tryReserveRequiredBytes() {
+    long bytes = getRequiredBytes();
+    return bytes <= memory.getBytes() || memory.tryResize(bytes);
+  }
+
   /** Moves all rows to {@code sink}, and releases their memory. Rows of a key keep their order. */
   void drainRows(BatchSink sink) {
     RunReader reader = new RunReader(layout, context, sink);
-    for (PartitionRun run; (run = runs.poll()) != null; ) {
-      runBytes -= run.allocatedBytes();
-      memory.resize(Math.min(memory.getBytes(), runBytes));
-      reader.readRows(run.rows(), run.starts()[0], run.rows().rowCount());
-    }
+    readRuns(runs.size(), reader, () -> runBytes);
     memory.close();
     Batch lastRows = builder.getRows();
     reader.readRows(lastRows, 0, lastRows.rowCount());
     reader.flushRows();
+  }
+
+  /** Like {@link #drainRows}, for the first {@code runCount} runs. More rows may be added later. */
+  void drainOldestRuns(int runCount, BatchSink sink) {
+    RunReader reader = new RunReader(layout, context, sink);
+    readRuns(runCount, reader, this::getRequiredBytes);
+    reader.flushRows();
+  }
+
+  private void readRuns(int runCount, RunReader reader, LongSupplier remainingBytes) {
+    for (int index = 0; index < runCount; index++) {
+      PartitionRun run = runs.remove();
+      runBytes -= run.allocatedBytes();
+      memory.resize(Math.min(memory.getBytes(), remainingBytes.getAsLong()));
+      reader.readRows(run.rows(), run.starts()[0], run.rows().rowCount());
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.trivet.execution.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.Field;
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Buffering is abandoned if the input is small, if its keys are few, or if memory is short. All
  * rows then reach the fallback sinks, and no partition is read. The operators therefore see either
  * all rows of a key in one partition, or none, and only they need to spill.
+ *
+ * <p>Unless memory is short, a lane drains an abandoned buffer while it accepts more rows. A lane
+ * that accepted none meanwhile would stop every sender of its exchange, and so would each worker in
+ * turn.
  */
 public final class PartitionedInput {
   /** The {@code groupBytes} of an operator that holds all its input rows. */
@@ -26,6 +32,9 @@ public final class PartitionedInput {
 
   /** With more rows for each group, a hash table's lookups rarely insert, and cost as little. */
   public static final int MAX_ROWS_PER_GROUP = 24;
+
+  /** The runs that leave an abandoned buffer for each new one. More free its memory sooner. */
+  static final int DRAINED_RUNS_PER_NEW_RUN = 4;
 
   private final RowLayout layout;
   private final int[] keyIndexes;
@@ -140,13 +149,16 @@ public final class PartitionedInput {
 
     @Override
     public void accept(Batch batch) {
-      if (isAbandoned) {
-        drainOwnBuffer();
+      if (!isAbandoned) {
+        if (!bufferRows(batch)) {
+          List<LaneBuffer> otherBuffers = abandonBuffers();
+          shrinkOwnBuffer();
+          otherBuffers.forEach(this::drainBuffer);
+        }
+      } else if (buffer == null) {
         fallback.accept(batch);
-      } else if (!bufferRows(batch)) {
-        List<LaneBuffer> otherBuffers = abandonBuffers();
-        drainOwnBuffer();
-        otherBuffers.forEach(this::drainBuffer);
+      } else if (buffer.addRows(batch) || isMemoryShort || !buffer.tryReserveRequiredBytes()) {
+        shrinkOwnBuffer();
       }
     }
 
@@ -201,11 +213,18 @@ public final class PartitionedInput {
       return false;
     }
 
-    private void drainOwnBuffer() {
-      if (buffer != null) {
-        drainBuffer(buffer);
-        buffer = null;
+    /** Drains the oldest rows of the abandoned buffer, or all if the rest cannot be reserved. */
+    private void shrinkOwnBuffer() {
+      LaneBuffer abandoned = requireNonNull(buffer);
+      if (!isMemoryShort && abandoned.runs.size() > DRAINED_RUNS_PER_NEW_RUN) {
+        abandoned.drainOldestRuns(DRAINED_RUNS_PER_NEW_RUN, fallback);
+        abandoned.endRun();
+        if (abandoned.tryReserveRequiredBytes()) {
+          return;
+        }
       }
+      drainBuffer(abandoned);
+      buffer = null;
     }
 
     private void drainBuffer(LaneBuffer abandoned) {

@@ -16,6 +16,7 @@ import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.TestOperatorContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,7 +48,10 @@ class PartitionedInputTest {
     "3, 64, 20000, 100, 100000000, 0",
     "1, 64, 20000, 5000, 150000, 0",
     "3, 64, 20000, 5000, 250000, 0",
-    "3, 64, 20000, 5000, 0, 0"
+    "3, 64, 20000, 5000, 0, 0",
+    // The input ends after, or while, the abandoned buffers are drained.
+    "3, 64, 150000, 2500, 100000000, 0",
+    "3, 64, 150000, 5700, 100000000, 0"
   })
   void deliversEachRowOnce(
       int laneCount,
@@ -115,6 +119,45 @@ class PartitionedInputTest {
 
     assertThat(collector.rows).hasSize(rowCount);
     assertThat(new HashSet<>(collector.rows)).hasSize(rowCount);
+    context.assertReleased();
+  }
+
+  /** Bug 1281. The first buffer exceeds the optional memory, and the second finds few keys. */
+  @ParameterizedTest
+  @CsvSource({"400000, 20000, 1, 8000000", "400000, 8000, 64, 100000000"})
+  void anAbandonedBufferIsDrainedInBoundedSteps(
+      int rowCount, int keyCount, int groupBytes, long memoryBytes) {
+    int batchRowCount = 64;
+    TestOperatorContext context = new TestOperatorContext(batchRowCount, memoryBytes);
+    Collector fallback = new Collector(1, keyCount);
+    BatchSink writer =
+        new PartitionedInput(FIELDS, new int[] {0}, groupBytes, 1, context).openWriter(fallback);
+    List<Integer> stepRowCounts = new ArrayList<>();
+
+    writeRows(
+        IntStream.range(0, rowCount).toArray(),
+        keyCount,
+        batchRowCount,
+        new BatchSink() {
+          @Override
+          public void accept(Batch batch) {
+            int previousRowCount = fallback.rows.size();
+            writer.accept(batch);
+            stepRowCounts.add(fallback.rows.size() - previousRowCount);
+          }
+
+          @Override
+          public void finish() {
+            assertThat(fallback.rows).as("rows before the end of the input").hasSize(rowCount);
+            writer.finish();
+          }
+        });
+
+    int runRowCount = RunBuilder.RUN_BATCH_COUNT * batchRowCount;
+    assertThat(stepRowCounts.subList(0, 50 * RunBuilder.RUN_BATCH_COUNT)).containsOnly(0);
+    assertThat(Collections.max(stepRowCounts))
+        .isLessThanOrEqualTo((PartitionedInput.DRAINED_RUNS_PER_NEW_RUN + 1) * runRowCount);
+    assertThat(new HashSet<>(fallback.rows)).hasSize(rowCount);
     context.assertReleased();
   }
 
