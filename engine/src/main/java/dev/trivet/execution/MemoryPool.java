@@ -57,6 +57,7 @@ public final class MemoryPool {
   private final long limitBytes;
   private final QueryReclaimer queryReclaimer;
   private volatile @Nullable LongPredicate reclaimer;
+  private volatile LongPredicate optionalReclaimer = _ -> false;
 
   // Guarded by root.
   private long usedBytes;
@@ -106,6 +107,11 @@ public final class MemoryPool {
    */
   public void setReclaimer(LongPredicate newReclaimer) {
     reclaimer = newReclaimer;
+  }
+
+  /** Like {@link #setReclaimer}, for the part of the cache that optional memory may evict. */
+  public void setOptionalReclaimer(LongPredicate newReclaimer) {
+    optionalReclaimer = newReclaimer;
   }
 
   /** Sets the size of the cache, unless that needs more memory than is free. */
@@ -251,11 +257,12 @@ public final class MemoryPool {
 
     @Override
     public boolean tryResizeOptional(long newBytes) {
-      synchronized (root) {
-        long rootBytes = root.spillableLimitBytes - root.awaitedBytes.get();
-        return root.grantedBytes + newBytes - bytes <= rootBytes / 2
-            && apply(newBytes, spillableLimitBytes / 2, rootBytes) == 0;
+      long missingBytes = applyOptional(newBytes);
+      for (boolean hasReleased = true; missingBytes > 0 && hasReleased; ) {
+        hasReleased = root.optionalReclaimer.test(missingBytes);
+        missingBytes = applyOptional(newBytes);
       }
+      return missingBytes == 0;
     }
 
     @Override
@@ -309,6 +316,18 @@ public final class MemoryPool {
         }
       } while (missingBytes > 0 && queryReclaimer.tryReclaimBytes(missingBytes));
       return false;
+    }
+
+    /** Like {@link #apply}, and returns -1 also if no eviction could help. */
+    private long applyOptional(long newBytes) {
+      synchronized (root) {
+        long rootBytes = root.spillableLimitBytes - root.awaitedBytes.get();
+        long deltaBytes = newBytes - bytes;
+        return root.grantedBytes + deltaBytes > rootBytes / 2
+                || root.getReservedBytes() + deltaBytes > rootBytes
+            ? -1
+            : apply(newBytes, spillableLimitBytes / 2, rootBytes);
+      }
     }
 
     private boolean tryBorrowHeadroom(long newBytes) {

@@ -44,6 +44,7 @@ public final class Worker implements AutoCloseable {
     MemoryPool memoryPool = new MemoryPool(config.memoryBytes());
     BufferCache cache = new BufferCache(memoryPool::tryResizeCache);
     memoryPool.setReclaimer(cache::evictBytes);
+    memoryPool.setOptionalReclaimer(cache::evictPackedBytes);
     RateService rates = new RateService(node, fixedRates, cache::getRatios);
     preemptor = new MemoryPreemptor(MEMORY_WAIT_TIMEOUT);
     storage =

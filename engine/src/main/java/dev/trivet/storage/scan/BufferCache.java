@@ -102,8 +102,15 @@ public final class BufferCache {
   /** Releases at least {@code bytes} if it holds that many, and returns whether it released any. */
   public synchronized boolean evictBytes(long bytes) {
     long oldBytes = usedBytes;
-    evictChunks(packedChunks, this::dropPackedPages, oldBytes - bytes, Integer.MAX_VALUE);
+    var _ = evictPackedBytes(bytes);
     evictChunks(residentChunks, this::dropBlocks, oldBytes - bytes, Integer.MAX_VALUE);
+    return usedBytes < oldBytes;
+  }
+
+  /** Like {@link #evictBytes}, but keeps all encoded blocks. */
+  public synchronized boolean evictPackedBytes(long bytes) {
+    long oldBytes = usedBytes;
+    evictChunks(packedChunks, this::dropPackedPages, oldBytes - bytes, Integer.MAX_VALUE);
     return usedBytes < oldBytes;
   }
 

@@ -32,6 +32,7 @@ class BufferCacheTest {
   @BeforeEach
   void fillCache() {
     pool.setReclaimer(cache::evictBytes);
+    pool.setOptionalReclaimer(cache::evictPackedBytes);
     IntStream.range(0, 5).forEach(this::scanChunk);
   }
 
@@ -90,6 +91,21 @@ class BufferCacheTest {
     scanChunk(4);
     assertThat(heldByScan.findPage(0)).isNull();
     assertThat(listCachedLoads()).containsExactly(0, 1, 4);
+  }
+
+  /** Bug 1281. Two chunks and a packed page leave about 13,000 bytes free. */
+  @Test
+  void optionalMemoryEvictsPackedPagesButNoBlocks() {
+    cache.removeLoad(2);
+    assertThat(packChunk(0)).isTrue();
+    PackedChunk heldByScan = findPackedChunk(0);
+    var reservation = pool.createGrant(Long.MAX_VALUE).createReservation();
+    assertThat(reservation.tryResizeOptional(40_000)).as("over half of the pool").isFalse();
+    assertThat(heldByScan.findPage(0)).isNotNull();
+    assertThat(reservation.tryResizeOptional(20_000)).isTrue();
+    assertThat(heldByScan.findPage(0)).isNull();
+    assertThat(reservation.tryResizeOptional(32_000)).isFalse();
+    assertThat(listCachedLoads()).containsExactly(0, 1);
   }
 
   @Test
