@@ -25,6 +25,9 @@ final class PartitionedExchange implements Exchange {
     /** Whether all full blocks take the direct route. */
     private boolean isDirect;
 
+    /** Whether the direct windows covered only small blocks at the last request. */
+    private boolean hasShortWindows;
+
     /** Unless {@link #isDirect}, smaller blocks take the grid. */
     private long gridLimitBytes = minDirectBlockBytes;
 
@@ -61,7 +64,7 @@ final class PartitionedExchange implements Exchange {
     public void beginLastBlocks(int lastBlockBytes) {
       if (gridRelay != null && isDirect) {
         directOutput.confirmBlockBytes(lastBlockBytes);
-        setDirect(false, LAST_BLOCKS_BUDGET_FRACTION);
+        setDirect(false, LIMITED_GRID_BUDGET_FRACTION);
         gridLimitBytes =
             Math.min(
                 gridLimitBytes, gridRelay.acquireMaxMessageBytes() / MIN_BLOCKS_PER_GRID_MESSAGE);
@@ -115,10 +118,23 @@ final class PartitionedExchange implements Exchange {
       return allowedBytes;
     }
 
-    /** The grid must yield its lease, or the windows stay short and keep the blocks on the grid. */
+    /**
+     * Returns to the grid while other exchanges leave too little for the windows, or most blocks
+     * would wait for a grant. The grid must yield most of its lease, or the windows stay short.
+     */
     private int useDirectRoute(int allowedBytes) {
+      if (!hasShortWindows) {
+        setDirect(true, 0);
+      }
+      int coveredBytes = directOutput.acquireBlockBytes(allowedBytes);
+      hasShortWindows = isSmall(coveredBytes);
+      if (hasShortWindows) {
+        setDirect(false, LIMITED_GRID_BUDGET_FRACTION);
+        // Outside the writer's margins, so that it resizes its blocks at each change of route.
+        return getMinFullBlockBytes(minDirectBlockBytes) * 7 / 8;
+      }
       setDirect(true, 0);
-      return directOutput.acquireBlockBytes(allowedBytes);
+      return coveredBytes;
     }
 
     private void setDirect(boolean direct, double gridBudgetFraction) {
@@ -135,7 +151,7 @@ final class PartitionedExchange implements Exchange {
 
   private static final long START_ROUND_COUNT = 3;
   private static final int MAX_START_SHARER_COUNT = 3;
-  private static final double LAST_BLOCKS_BUDGET_FRACTION = 0.125;
+  private static final double LIMITED_GRID_BUDGET_FRACTION = 0.125;
   private static final int MAX_GRID_ROW_BYTES = 2048;
 
   /** With fewer, two hops, their credits and their copies cost more than direct messages. */

@@ -27,6 +27,17 @@ public final class Plans {
     return path;
   }
 
+  /** Like {@link #listProbePath}, but ends before an operator that retains its input rows. */
+  public static List<PlanNode> listStreamingPath(PlanNode node) {
+    return listProbePath(node).stream()
+        .takeWhile(
+            input ->
+                !(input instanceof PlanNode.Aggregate
+                    || input instanceof PlanNode.Window
+                    || input instanceof PlanNode.Sort))
+        .toList();
+  }
+
   private static <T> void collectNodes(PlanNode node, Class<T> nodeClass, List<T> found) {
     if (nodeClass.isInstance(node)) {
       found.add(nodeClass.cast(node));

@@ -10,13 +10,16 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.Field;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.io.Futures;
 import dev.trivet.io.Sizing;
 import dev.trivet.plan.Routing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +122,42 @@ class ExchangeBudgetTest {
       }
       assertThat(cluster.getLeasedBytes()).isLessThanOrEqualTo(maxLeasedBytes);
       workers.forEach(FragmentExchanges::close);
+    }
+  }
+
+  /** Bug 1420. Worker 5 is no neighbor of worker 0, and grants nothing before it opens. */
+  @Test
+  @Timeout(30)
+  void aSenderWithoutAWindowLeaseWaitsForNoGrant() {
+    int workerCount = 16;
+    int lateWorker = 5;
+    int rowCount = 2000;
+    List<ExchangeSpec> specs = List.of(createPairSpec(1, 0));
+    try (ExchangeCluster cluster = new ExchangeCluster(workerCount, 1, BUDGET_BYTES)) {
+      cluster.setMaxLaneCount(1);
+      cluster.setMinDirectBlockBytes(4096);
+      cluster.setWindowBudgetBytes(0);
+      List<FragmentExchanges> workers = new ArrayList<>();
+      List<CompletableFuture<Integer>> rowCounts = new ArrayList<>();
+      IntConsumer startWorker =
+          worker -> {
+            workers.add(cluster.openAttempt(worker, specs));
+            BatchReader receiver = workers.getLast().openReceivers(1, worker).getFirst();
+            rowCounts.add(Futures.supplyAsync(() -> countRows(receiver)));
+            if (worker != 0) {
+              workers.getLast().openSenders(1, worker).forEach(BatchSink::finish);
+            }
+          };
+      IntStream.range(0, workerCount).filter(worker -> worker != lateWorker).forEach(startWorker);
+      BatchSink sender = workers.getFirst().openSenders(1, 0).getFirst();
+      generateRandomPairs(1, rowCount).forEach(sender::accept);
+
+      startWorker.accept(lateWorker);
+      sender.finish();
+      assertThat(Futures.awaitAll(rowCounts).stream().mapToInt(Integer::intValue).sum())
+          .isEqualTo(rowCount);
+      workers.forEach(FragmentExchanges::finish);
+      assertThat(cluster.getLeasedBytes()).isZero();
     }
   }
 

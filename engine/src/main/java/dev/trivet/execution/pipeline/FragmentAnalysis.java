@@ -48,6 +48,7 @@ public final class FragmentAnalysis {
   private final List<ExchangeSpec> exchanges = new ArrayList<>();
   private final Map<Integer, JoinSpec> joins = new HashMap<>();
   private final Map<Integer, LookupSpec> lookupsByExchangeId = new HashMap<>();
+  private final Map<Integer, Integer> sharerCounts = new HashMap<>();
   private final Map<Integer, Level> filterLevels = new HashMap<>();
 
   public FragmentAnalysis(Fragment fragment, @Nullable ProbeRanges ranges) {
@@ -163,7 +164,7 @@ public final class FragmentAnalysis {
         List<Column> keys =
             exchange.routing() instanceof Routing.Hash hash ? hash.keys() : List.of();
         int[] keyIndexes = Column.findIndexes(keys, exchange.outputs());
-        int sharerCount = level == Level.RANGE ? countRangeExchanges() : 1;
+        int sharerCount = level == Level.RANGE ? countRangeExchanges() : countSharers(exchange);
         WorkMeter meter = profiler.getOperator(exchange).meter;
         for (int index = 0; index < rangeCount; index++) {
           int id = getExchangeId(exchange, index);
@@ -184,6 +185,24 @@ public final class FragmentAnalysis {
     for (PlanNode child : node.children()) {
       visit(child, childLevel);
     }
+  }
+
+  /**
+   * Returns the number of repartitions in the pipeline of {@code exchange}. One that leased the
+   * whole budget could release it only after its rows had passed the next, in the smallest blocks.
+   */
+  private int countSharers(Exchange exchange) {
+    // A pipeline's last exchange is visited first.
+    if (!sharerCounts.containsKey(exchange.id())) {
+      List<Integer> ids = new ArrayList<>();
+      for (PlanNode node : Plans.listStreamingPath(exchange)) {
+        if (node instanceof Exchange sharer && sharer.routing() instanceof Routing.Hash) {
+          ids.add(sharer.id());
+        }
+      }
+      ids.forEach(id -> sharerCounts.putIfAbsent(id, ids.size()));
+    }
+    return sharerCounts.getOrDefault(exchange.id(), 1);
   }
 
   private int countRangeExchanges() {

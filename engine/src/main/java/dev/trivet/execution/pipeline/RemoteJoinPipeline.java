@@ -17,7 +17,6 @@ import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.Plans;
@@ -150,10 +149,7 @@ final class RemoteJoinPipeline implements Pipeline {
   private boolean feedsRepartition() {
     return Plans.findNodes(executor.analysis.getRoot(), Exchange.class).stream()
         .filter(consumer -> consumer.routing() instanceof Routing.Hash)
-        .flatMap(
-            consumer ->
-                Plans.listProbePath(consumer).stream()
-                    .takeWhile(node -> !(node instanceof Aggregate)))
+        .flatMap(consumer -> Plans.listStreamingPath(consumer).stream())
         .anyMatch(node -> node instanceof Join source && source.id() == join.id());
   }
 
