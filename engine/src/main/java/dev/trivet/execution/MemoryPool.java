@@ -168,6 +168,11 @@ public final class MemoryPool {
     }
   }
 
+  /** Returns whether background work of {@code workingBytes} fits the headroom that it may use. */
+  public boolean fitsBesideQueries(long workingBytes) {
+    return workingBytes <= limitBytes * (BACKGROUND_FRACTION - SPILLABLE_FRACTION);
+  }
+
   public long getLimitBytes() {
     return limitBytes;
   }

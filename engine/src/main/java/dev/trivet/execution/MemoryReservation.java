@@ -22,8 +22,9 @@ public interface MemoryReservation extends ExchangeMemory {
   }
 
   /**
-   * Like {@link #tryResize}, for memory that only saves time. It takes none from other queries, evicts
-   * only packed pages, which cost no disk read, and fails once queries hold half of what they may.
+   * Like {@link #tryResize}, for memory that only saves time. It takes none from other queries,
+   * evicts only packed pages, which cost no disk read, and fails once queries hold half of what
+   * they may.
    */
   default boolean tryResizeOptional(long bytes) {
     return tryResize(bytes);

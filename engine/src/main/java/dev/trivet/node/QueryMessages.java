@@ -150,12 +150,14 @@ public final class QueryMessages {
    * @param diskBusySeconds how long its busiest disk has worked for the attempt
    * @param diskBytesPerSecond the latest sequential rate of its disks together; 0 if unknown
    * @param bestScores up to the requested number, if the fragment has a {@link TopThreshold}
+   * @param hasLoadDemand whether loads that have preempted a query on it still need the memory
    */
   public record WorkerProgress(
       FragmentProgress counters,
       double diskBusySeconds,
       double diskBytesPerSecond,
-      long[] bestScores) {}
+      long[] bestScores,
+      boolean hasLoadDemand) {}
 
   /** Asks for the measurements of an attempt that has started and is not aborted. */
   @MessageId("query.get_report")

@@ -77,7 +77,7 @@ final class AttemptMonitoring {
     return new WorkerReport(statistics, profiler.getProgress(), profiler.readMetrics());
   }
 
-  synchronized WorkerProgress pollProgress(int scoreCount) {
+  synchronized WorkerProgress pollProgress(int scoreCount, boolean hasLoadDemand) {
     // Files are striped, so every scan waits for the slowest disk.
     double slowestRate =
         disks.stream().mapToDouble(disk -> disk.getRates().bytesPerSecond()).min().orElse(0);
@@ -85,7 +85,8 @@ final class AttemptMonitoring {
         profiler.getProgress(),
         account.getDiskBusySeconds(),
         slowestRate * disks.size(),
-        threshold == null ? new long[0] : threshold.getBestScores(scoreCount));
+        threshold == null ? new long[0] : threshold.getBestScores(scoreCount),
+        hasLoadDemand);
   }
 
   void raiseThreshold(long score) {

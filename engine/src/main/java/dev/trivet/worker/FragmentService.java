@@ -113,7 +113,7 @@ public final class FragmentService implements AutoCloseable {
             queries
                 .get(request.queryId())
                 .getMonitoring(request.attemptId())
-                .pollProgress(request.scoreCount()));
+                .pollProgress(request.scoreCount(), preemptor.loadDemand.isActive()));
     transport.registerOnEventLoop(
         GetReport.class,
         request -> queries.get(request.queryId()).getMonitoring(request.attemptId()).getReport());

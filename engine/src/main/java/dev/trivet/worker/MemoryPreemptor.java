@@ -45,6 +45,8 @@ final class MemoryPreemptor {
     }
   }
 
+  final LoadDemand loadDemand;
+
   private final Duration waitTimeout;
   private final List<Attempt> attempts = new ArrayList<>();
 
@@ -54,7 +56,8 @@ final class MemoryPreemptor {
   private CompletableFuture<Void> release = CompletableFuture.completedFuture(null);
   private long lastReleaseNanos = System.nanoTime();
 
-  MemoryPreemptor(Duration waitTimeout) {
+  MemoryPreemptor(Duration waitTimeout, LoadDemand loadDemand) {
+    this.loadDemand = loadDemand;
     this.waitTimeout = waitTimeout;
   }
 
@@ -78,6 +81,9 @@ final class MemoryPreemptor {
       return;
     }
     preemptLargest(attempts.stream());
+    if (preemptedGrant != null) {
+      loadDemand.recordPreemption();
+    }
   }
 
   /**

@@ -4,6 +4,8 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
 import dev.trivet.execution.MemoryPool;
+import dev.trivet.execution.MemoryReservation;
+import dev.trivet.io.Clock;
 import dev.trivet.io.control.NodeRates;
 import dev.trivet.io.cpu.CpuScheduler;
 import dev.trivet.io.network.Transport;
@@ -46,7 +48,9 @@ public final class Worker implements AutoCloseable {
     memoryPool.setReclaimer(cache::evictBytes);
     memoryPool.setOptionalReclaimer(cache::evictPackedBytes);
     RateService rates = new RateService(node, fixedRates, cache::getRatios);
-    preemptor = new MemoryPreemptor(MEMORY_WAIT_TIMEOUT);
+    preemptor =
+        new MemoryPreemptor(
+            MEMORY_WAIT_TIMEOUT, new LoadDemand(Clock.getSystemClock(), MEMORY_WAIT_TIMEOUT));
     storage =
         node.addService(
             new Storage(
@@ -54,7 +58,7 @@ public final class Worker implements AutoCloseable {
                 node.getDisks(),
                 config.getSizing(),
                 memoryPool.createReservation()::tryResize,
-                bytes -> memoryPool.awaitReservation(bytes, this::reportMemoryWait)::close,
+                bytes -> awaitWriteMemory(memoryPool, bytes),
                 cache,
                 cpu,
                 /* needsAdmission= */ true));
@@ -130,6 +134,19 @@ public final class Worker implements AutoCloseable {
           startProcessServices.accept(node);
           return new Worker(node, fixedRates, readFileSystemId);
         });
+  }
+
+  /** Reserves {@code bytes} for writing a file, and returns the action that releases them. */
+  private Runnable awaitWriteMemory(MemoryPool pool, long bytes) {
+    MemoryReservation reservation = pool.awaitReservation(bytes, this::reportMemoryWait);
+    if (pool.fitsBesideQueries(bytes) || storage.getLongestClientSealNanos() == 0) {
+      return reservation::close;
+    }
+    preemptor.loadDemand.beginWrite();
+    return () -> {
+      reservation.close();
+      preemptor.loadDemand.endWrite();
+    };
   }
 
   /** Maintenance may wait, unless a load does too, perhaps for the encoder that it holds. */

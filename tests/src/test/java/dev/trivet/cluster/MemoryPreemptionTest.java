@@ -22,9 +22,8 @@ class MemoryPreemptionTest extends ClusterFixture {
 
   /** Builds a hash table of most of a worker's memory, and then probes it for hours. */
   private static final String ENDLESS_QUERY =
-      "SET trivet.disabled_optimizations = join_indexes; "
-          + "SELECT count(*) FROM texts a JOIN texts b ON a.id % 64 = b.id % 64, generate_series(1, 100000) n "
-          + "WHERE a.body || n < b.body";
+      "SELECT count(*) FROM texts a JOIN texts b ON a.id % 64 = b.id % 64, generate_series(1, 100000) n "
+          + "WHERE strpos(b.body, a.body || n) > 0";
 
   private static final String FINITE_QUERY =
       """
@@ -41,13 +40,19 @@ class MemoryPreemptionTest extends ClusterFixture {
         Statement statement = connection.createStatement()) {
       client.execute(CREATE_TABLE);
       CompletableFuture<Long> reducedGrantBytes = new CompletableFuture<>();
+      CompletableFuture<Long> preemptedQueryId = new CompletableFuture<>();
+      CompletableFuture<Void> restoration = new CompletableFuture<>();
       cluster
           .getNode("worker-0")
           .getTransport()
           .setRequestInterceptor(
               request -> {
                 if (request instanceof RunFragment run && run.options().memoryBytes() > 0) {
+                  preemptedQueryId.complete(run.queryId());
                   reducedGrantBytes.complete(run.options().memoryBytes());
+                } else if (request instanceof RunFragment run
+                    && preemptedQueryId.getNow(-1L) == run.queryId()) {
+                  restoration.complete(null);
                 }
               });
       Future<?> query = startEndlessQuery(statement, options);
@@ -56,6 +61,8 @@ class MemoryPreemptionTest extends ClusterFixture {
       try {
         client.execute("CREATE TABLE copied AS SELECT * FROM texts");
         InProcessCluster.waitUntil("the query runs again", reducedGrantBytes::isDone);
+        // Bug 1200.
+        InProcessCluster.waitUntil("the query runs with its full grant", restoration::isDone);
       } finally {
         statement.cancel();
       }

@@ -38,8 +38,13 @@ final class AttemptMonitor {
 
   /** Judges the running plan by the summed counters, and by the attempt's seconds so far. */
   interface PlanReviser {
-    /** Returns a faster plan, or null. */
-    @Nullable OptimizedPlan revisePlan(FragmentProgress progress, double runningSeconds);
+    /**
+     * Returns a faster plan, or null.
+     *
+     * @param hasLoadDemand whether any worker reports {@link WorkerProgress#hasLoadDemand}
+     */
+    @Nullable OptimizedPlan revisePlan(
+        FragmentProgress progress, double runningSeconds, boolean hasLoadDemand);
   }
 
   private final QueryRunner runner;
@@ -98,7 +103,8 @@ final class AttemptMonitor {
                 .map(WorkerProgress::counters)
                 .reduce(FragmentProgress::add)
                 .orElseThrow();
-        OptimizedPlan revised = reviser.revisePlan(progress, runningSeconds);
+        boolean hasLoadDemand = reports.values().stream().anyMatch(WorkerProgress::hasLoadDemand);
+        OptimizedPlan revised = reviser.revisePlan(progress, runningSeconds, hasLoadDemand);
         if (revised != null) {
           return new RunOutcome.Revised(revised);
         }

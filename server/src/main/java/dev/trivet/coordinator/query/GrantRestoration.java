@@ -3,8 +3,8 @@ package dev.trivet.coordinator.query;
 import java.util.function.BooleanSupplier;
 
 /**
- * Decides when a query that another has preempted restarts with all of its memory. With a fraction
- * of its planned memory, it may spill for many times its predicted time.
+ * Decides when a preempted query restarts with all of its memory. With a fraction of its planned
+ * memory, it may spill for many times its predicted time.
  */
 final class GrantRestoration {
   private final BooleanSupplier isMemoryAvailable;
@@ -18,9 +18,8 @@ final class GrantRestoration {
     this.isMemoryAvailable = isMemoryAvailable;
   }
 
-  /** No coordinator knows when a load no longer needs memory, so its preemption is final. */
-  void recordPreemption(boolean isByQuery) {
-    isPending = isByQuery;
+  void recordPreemption() {
+    isPending = true;
   }
 
   /** Returns whether an attempt that has run for {@code runningSeconds} is to be replaced now. */

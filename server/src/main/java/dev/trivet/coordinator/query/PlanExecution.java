@@ -92,7 +92,7 @@ final class PlanExecution {
   /** Has the operators of later attempts spill beyond {@code grantBytes}, until it is restored. */
   void limitGrant(long grantBytes) {
     options = options.limitGrant(grantBytes);
-    restoration.recordPreemption(runner.admission.hasOtherRunningQueries(queryId));
+    restoration.recordPreemption();
   }
 
   private boolean tryRestoreGrant(double runningSeconds) {
@@ -237,8 +237,8 @@ final class PlanExecution {
                 request.settings(),
                 resources.workers(),
                 leaveWorker,
-                (progress, seconds) -> {
-                  if (tryRestoreGrant(seconds)) {
+                (progress, seconds, hasLoadDemand) -> {
+                  if (!hasLoadDemand && tryRestoreGrant(seconds)) {
                     return optimized;
                   }
                   // The counters of a resumed attempt lack the committed ranges.

@@ -52,8 +52,8 @@ class DiskLagDetectorTest {
     long[] none = {};
     FragmentProgress counters = new FragmentProgress(none, none, none, none, none);
     return Map.of(
-        "a", new WorkerProgress(counters, busySecondsOfA, rateOfA, none),
-        "b", new WorkerProgress(counters, seconds, 1000, none),
-        "c", new WorkerProgress(counters, seconds, 500, none));
+        "a", new WorkerProgress(counters, busySecondsOfA, rateOfA, none, false),
+        "b", new WorkerProgress(counters, seconds, 1000, none, false),
+        "c", new WorkerProgress(counters, seconds, 500, none, false));
   }
 }
