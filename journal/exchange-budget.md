@@ -110,7 +110,7 @@ and + the run after that. All answers were exact.
   exchanges gain from [two hops](two-hop-exchanges.md) on 240 workers.
 - **Credits** return in pairs. A sender that moved to the grid never got the odd ones, and leased memory for them until
   its exchange ended. It now sends an empty block that requests them. The gain is within the noise.
-- **Revert** of `f0328098`'s rule that short windows select the grid. Also within the noise.
+- **Revert** of `f0328098`'s rule that short windows select the grid. Also within the noise. [Bug 1420](bugs/bug-1420-stalled-repartition.md) brought it back, with a limited lease.
 - **Weights** of 1/8 for each outranking query lost. These workers share saturated cores, so the outranked
   queries' smaller messages probably cost the first query too. Not adopted.
 - **Expiry** lifts the limit on a relay whose own sender is direct while its neighbors use the grid. It saved no

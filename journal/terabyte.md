@@ -105,7 +105,7 @@ One run of `EXPLAIN ANALYZE` each. "Disk" is the mean busy time of the two-disk 
 | Finding | State |
 |---|---|
 | [Compression was priced as twice the CPU time](exchange-compression.md#a-wrong-guess-compression-doubles-the-cpu-time) | Fixed after the run; not measured on these machines |
-| [Bug 1281](bugs/bug-1281-drained-buffers-stall-an-exchange.md): workers stall an exchange in turn | Open |
+| [Bug 1281](bugs/bug-1281-drained-buffers-stall-an-exchange.md): workers stall an exchange in turn | Fixed after the run; not measured on these machines |
 | [Bug 1282](bugs/bug-1282-cached-scans-avoid-one-disk-workers.md): cached scans leave one-disk workers idle | Open |
 | [Bug 1283](bugs/bug-1283-link-calibration-is-low.md): the calibrated link rate is a third of the real one | Open |
 

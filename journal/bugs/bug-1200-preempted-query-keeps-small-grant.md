@@ -13,6 +13,12 @@ restoration is immediate. Later ones wait for 0.25, 0.75, 1.75 and so on times t
 
 **Rejected, without a trial.** Pausing the preempted query: a stream of short queries would starve it.
 
-**Limits.** A load's preemption is final, unless another query runs at that time. In a later run, q12 was preempted and restored twice, and took 26 s against a prediction of 19 s.
+**After a load.** A load's preemption was final, because no coordinator knew when the load no longer needed the memory. The worker that preempts
+now reports `LoadDemand` in its progress, until no load has written a large file for 10 s. The restoration waits for that. The gain in time was not measured.
 
-**Test.** `MemoryPreemptionTest.preemptedQueryGetsItsMemoryBack`.
+Restoring at once was rejected without a trial: back-to-back loads would each wait for 10 s, and restart the query twice. Waiting for the end of all loads would
+never restore it under continuous small ones.
+
+**Limits.** A restoration also restarts an attempt that was about to end. In a later run, q12 was preempted and restored twice, and took 26 s against a prediction of 19 s.
+
+**Tests.** `MemoryPreemptionTest.preemptedQueryGetsItsMemoryBack` and `loadCompletesBesideAQueryThatFillsTheWorkers`, and `LoadDemandTest`.

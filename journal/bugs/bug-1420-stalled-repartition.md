@@ -1,6 +1,6 @@
 # Bug 1420: a query with two repartitions takes 20 times its prediction
 
-**Status.** Open. It was seen once in 240 queries on `siltmark-240` at 53db1e19, and has no test. The answer was right.
+**Status.** Fixed in a model of 64 workers. It was seen once in 240 queries on `siltmark-240` at 53db1e19. The answer was right.
 
 **Symptom.** q02 with `sale_date < DATE '2024-07-01'` took 27.9 s, and was predicted at 1.34 s. The host was 71% idle in that half minute.
 
@@ -11,6 +11,30 @@
 - The operators used 15 CPU-seconds and the workers 150, for 779 MB. Another variant used 39 in all for 739 MB.
 - In the second repartition one worker used 10.5 times the mean CPU time, and none had over 1.2 times the mean rows.
 
-**A guess, from reading the code.** One worker's first exchange held most of its [exchange budget](../exchange-budget.md), so its second
-one sent very small blocks. The first lease ends only when all receivers are empty, and they wait for the second exchange.
-To check it, count each exchange's blocks by worker while that variant runs repeatedly.
+**Two causes.** The model gives one worker ten times the mean number of blocks, as the evidence shows. That this caused the one slow query is an inference.
+
+1. Outside checkpointed ranges, each repartition was told that it had no sharer, and leased 92% of the [budget](../exchange-budget.md) in one step.
+   It could release that only after its rows had passed the next repartition, which had 4% or less.
+2. A sender with such windows sent blocks of a few hundred bytes. At 256 bytes it alternated: its blocks grew to 1 KB for the grid, the next step
+   chose the direct route and shrank them, and each waited for a round trip with a grant. Another query's lease has the same effect.
+
+**Fix.** `FragmentAnalysis` counts the repartitions of a pipeline as sharers. And a sender whose windows cover only blocks under 2 KB
+stays on the grid, with an eighth of the budget at most, so that the windows can grow again.
+
+**Measurement.** `ExchangeCluster` with 64 workers, `siltmark-240`'s budget for each stream, and two consecutive repartitions of 32 KB a stream; every eighth
+worker starts with 40% of that. Four runs each. The host was too loaded for times, so these are counts of the worst worker.
+
+| Case | Messages sent | Blocks that waited for a grant |
+|---|---|---|
+| Alone, before | 1,168 to 7,566 | 4 to 543 |
+| With the sharers alone | 841 to 875 | 0 |
+| With the grid alone | 1,538 to 1,665 | 0 |
+| With both | 799 to 883 | 0 |
+| One stalled lease on one worker, with the sharers alone | 8,556 to 11,084 | 56 to 2,573 |
+| The same with both | 2,376 to 2,392 | 0 |
+| Four stalled leases, with the sharers alone | 10,496 to 10,532 | 5,248 |
+| The same with both | 2,370 to 2,386 | 0 |
+
+**A wrong guess** was that the grants came from windows below two of the smallest blocks. Allowing every stream 512 bytes without a lease changed nothing.
+
+**Tests.** `ExchangeSharesTest` and `ExchangeBudgetTest.aSenderWithoutAWindowLeaseWaitsForNoGrant`.

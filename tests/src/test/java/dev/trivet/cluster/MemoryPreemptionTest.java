@@ -3,17 +3,24 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeMessages.GetWorkerUsage;
+import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.ReadBlock;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Join;
+import dev.trivet.plan.Plans;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MemoryPreemptionTest extends ClusterFixture {
@@ -40,27 +47,36 @@ class MemoryPreemptionTest extends ClusterFixture {
         Statement statement = connection.createStatement()) {
       client.execute(CREATE_TABLE);
       CompletableFuture<Long> reducedGrantBytes = new CompletableFuture<>();
-      CompletableFuture<Long> preemptedQueryId = new CompletableFuture<>();
+      List<RunFragment> attempts = new CopyOnWriteArrayList<>();
       CompletableFuture<Void> restoration = new CompletableFuture<>();
       cluster
           .getNode("worker-0")
           .getTransport()
           .setRequestInterceptor(
               request -> {
-                if (request instanceof RunFragment run && run.options().memoryBytes() > 0) {
-                  preemptedQueryId.complete(run.queryId());
-                  reducedGrantBytes.complete(run.options().memoryBytes());
-                } else if (request instanceof RunFragment run
-                    && preemptedQueryId.getNow(-1L) == run.queryId()) {
-                  restoration.complete(null);
+                if (request instanceof RunFragment run) {
+                  attempts.add(run);
+                  if (run.options().memoryBytes() > 0) {
+                    reducedGrantBytes.complete(run.options().memoryBytes());
+                  } else if (reducedGrantBytes.isDone()
+                      && run.queryId() == attempts.getFirst().queryId()) {
+                    restoration.complete(null);
+                  }
                 }
               });
       Future<?> query = startEndlessQuery(statement, options);
 
       client.execute("SET statement_timeout = '90s'");
       try {
-        client.execute("CREATE TABLE copied AS SELECT * FROM texts");
-        InProcessCluster.waitUntil("the query runs again", reducedGrantBytes::isDone);
+        // A table that is still being built would spill for the load.
+        InProcessCluster.waitUntil("the query probes", () -> hasJoinedRows(attempts.getLast()));
+        // A load that happens to have spilled nearly all its staged rows fits beside the query.
+        InProcessCluster.waitUntil(
+            "the query runs again",
+            () -> {
+              copyTable(client);
+              return reducedGrantBytes.isDone();
+            });
         // Bug 1200.
         InProcessCluster.waitUntil("the query runs with its full grant", restoration::isDone);
       } finally {
@@ -231,6 +247,34 @@ class MemoryPreemptionTest extends ClusterFixture {
             getReservedBytes("worker-0") + getReservedBytes("worker-1")
                 > options.memoryBytes() * 4 / 3);
     return query;
+  }
+
+  private static void copyTable(SqlClient client) {
+    try {
+      client.execute("DROP TABLE IF EXISTS copied");
+      client.execute("CREATE TABLE copied AS SELECT * FROM texts");
+    } catch (SQLException e) {
+      throw new AssertionError("the load failed", e);
+    }
+  }
+
+  /** Returns whether a join of {@code attempt} has emitted rows on each worker. */
+  private boolean hasJoinedRows(RunFragment attempt) {
+    List<PlanNode> nodes = Plans.findNodes(attempt.fragment().root(), PlanNode.class);
+    Transport transport = cluster.getNode("coordinator-0").getTransport();
+    GetProgress request = new GetProgress(attempt.queryId(), attempt.attemptId(), 0);
+    return attempt.layout().taskNodeIds().stream()
+        .map(
+            nodeId ->
+                transport
+                    .call(nodeId, request)
+                    .thenApply(progress -> progress.counters().rowCounts())
+                    .exceptionally(_ -> new long[nodes.size()]))
+        .map(Futures::await)
+        .allMatch(
+            rowCounts ->
+                IntStream.range(0, nodes.size())
+                    .anyMatch(index -> nodes.get(index) instanceof Join && rowCounts[index] > 0));
   }
 
   private static void assertJoinDoesNotSpill(SqlClient client, int rowCount) throws Exception {
