@@ -127,7 +127,8 @@ final class PartitionedExchange implements Exchange {
         setDirect(true, 0);
       }
       int coveredBytes = directOutput.acquireBlockBytes(allowedBytes);
-      hasShortWindows = isSmall(coveredBytes);
+      // A return to the direct route needs windows that cover the open blocks.
+      hasShortWindows = isSmall(coveredBytes * (hasShortWindows ? 1 : SHORT_WINDOW_DIVISOR));
       if (hasShortWindows) {
         setDirect(false, LIMITED_GRID_BUDGET_FRACTION);
         // Outside the writer's margins, so that it resizes its blocks at each change of route.
@@ -153,6 +154,9 @@ final class PartitionedExchange implements Exchange {
   private static final int MAX_START_SHARER_COUNT = 3;
   private static final double LIMITED_GRID_BUDGET_FRACTION = 0.125;
   private static final int MAX_GRID_ROW_BYTES = 2048;
+
+  /** Direct blocks above this part of the smallest full one cost less than a second hop. */
+  private static final int SHORT_WINDOW_DIVISOR = 3;
 
   /** With fewer, two hops, their credits and their copies cost more than direct messages. */
   private static final int MIN_BLOCKS_PER_GRID_MESSAGE = 10;
