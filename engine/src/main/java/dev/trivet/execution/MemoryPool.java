@@ -57,7 +57,7 @@ public final class MemoryPool {
   private final long limitBytes;
   private final QueryReclaimer queryReclaimer;
   private volatile @Nullable LongPredicate reclaimer;
-  private volatile LongPredicate optionalReclaimer = _ -> false;
+  private volatile @Nullable LongPredicate optionalReclaimer;
 
   // Guarded by root.
   private long usedBytes;
@@ -262,12 +262,10 @@ public final class MemoryPool {
 
     @Override
     public boolean tryResizeOptional(long newBytes) {
-      long missingBytes = applyOptional(newBytes);
-      for (boolean hasReleased = true; missingBytes > 0 && hasReleased; ) {
-        hasReleased = root.optionalReclaimer.test(missingBytes);
-        missingBytes = applyOptional(newBytes);
-      }
-      return missingBytes == 0;
+      long rootBytes = root.spillableLimitBytes - root.awaitedBytes.get();
+      return retryAfterCacheEviction(
+              newBytes, rootBytes, root.optionalReclaimer, () -> applyOptional(newBytes, rootBytes))
+          == 0;
     }
 
     @Override
@@ -323,13 +321,9 @@ public final class MemoryPool {
       return false;
     }
 
-    /** Like {@link #apply}, and returns -1 also if no eviction could help. */
-    private long applyOptional(long newBytes) {
+    private long applyOptional(long newBytes, long rootBytes) {
       synchronized (root) {
-        long rootBytes = root.spillableLimitBytes - root.awaitedBytes.get();
-        long deltaBytes = newBytes - bytes;
-        return root.grantedBytes + deltaBytes > rootBytes / 2
-                || root.getReservedBytes() + deltaBytes > rootBytes
+        return root.grantedBytes + newBytes - bytes > rootBytes / 2
             ? -1
             : apply(newBytes, spillableLimitBytes / 2, rootBytes);
       }
@@ -337,7 +331,8 @@ public final class MemoryPool {
 
     private boolean tryBorrowHeadroom(long newBytes) {
       long rootBytes = limitBytes - getSmallQueryBytes();
-      return retryAfterCacheEviction(newBytes, rootBytes, () -> applyBorrowed(newBytes, rootBytes))
+      return retryAfterCacheEviction(
+              newBytes, rootBytes, root.reclaimer, () -> applyBorrowed(newBytes, rootBytes))
           == 0;
     }
 
@@ -364,13 +359,13 @@ public final class MemoryPool {
 
     private long applyAfterCacheEviction(long newBytes, long grantBytes, long rootBytes) {
       return retryAfterCacheEviction(
-          newBytes, rootBytes, () -> apply(newBytes, grantBytes, rootBytes));
+          newBytes, rootBytes, root.reclaimer, () -> apply(newBytes, grantBytes, rootBytes));
     }
 
     /** {@code attempt} returns the same values as {@link #apply}. */
-    private long retryAfterCacheEviction(long newBytes, long rootBytes, LongSupplier attempt) {
+    private long retryAfterCacheEviction(
+        long newBytes, long rootBytes, @Nullable LongPredicate cache, LongSupplier attempt) {
       long missingBytes = attempt.getAsLong();
-      LongPredicate cache = root.reclaimer;
       // Another lane or a scan may take the released bytes first.
       for (boolean hasReleased = true; missingBytes > 0 && cache != null && hasReleased; ) {
         if (root.getReservedBytes() + newBytes - bytes > rootBytes) {
