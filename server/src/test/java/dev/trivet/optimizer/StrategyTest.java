@@ -10,6 +10,7 @@ import dev.trivet.optimizer.Prediction.Segment;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode.Join;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,19 @@ class StrategyTest {
         .allMatch(Fragment::mirrored);
     assertThat(planner.withSetting("mirror_outputs", "off").planQuery(1).plan().fragments())
         .noneMatch(Fragment::mirrored);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Strategy.class)
+  void keepsAKeyWhoseOperandReadsTwoTables(Strategy strategy) {
+    OptimizedPlan plan =
+        TestPlanner.SILTMARK
+            .withSetting("strategy", strategy.name().toLowerCase(Locale.ROOT))
+            .plan(
+                "SELECT count(*) FROM customers c, lots l, stores s"
+                    + " WHERE c.customer_id = l.lot_id * 100 + s.store_id");
+
+    assertThat(findNodes(plan, Join.class)).anyMatch(join -> !join.keys().isEmpty());
   }
 
   @ParameterizedTest

@@ -256,6 +256,22 @@ public record JoinGraph(
     return keys;
   }
 
+  /**
+   * Returns whether the inner join of two sets has no key, but evaluates an equality whose operands
+   * read different inputs. Another join order can use that equality as a key.
+   */
+  public boolean losesOnlyKey(long firstMask, long secondMask) {
+    return findDependentJoin(secondMask) == null
+        && findInnerKeys(firstMask, secondMask).isEmpty()
+        && conditions.stream()
+            .filter(condition -> isEvaluated(condition, firstMask | secondMask))
+            .filter(condition -> !isEvaluated(condition, firstMask))
+            .filter(condition -> !isEvaluated(condition, secondMask))
+            .map(Condition::operands)
+            .anyMatch(
+                operands -> operands != null && (operands.leftMask() & operands.rightMask()) == 0);
+  }
+
   private Column findMember(KeyClass keyClass, long mask) {
     return keyClass.members().stream()
         .filter(member -> contains(mask, getMask(member)))

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Chooses the order, build sides, distribution and boundaries of one join graph together, by
@@ -111,9 +110,19 @@ final class JoinSearch {
     }
     return MAX_ROW_COUNT_RATIO
         * greedyPairs.stream()
-            .flatMapToLong(pair -> LongStream.of(pair[0], pair[1], pair[0] | pair[1]))
-            .mapToDouble(estimator::estimateRowCount)
+            .mapToDouble(pair -> estimateLargestRowCount(pair[0], pair[1]))
             .reduce(1, Math::max);
+  }
+
+  /** A join that has lost its key compares all pairs of rows, however few it emits. */
+  private double estimateLargestRowCount(long left, long right) {
+    double leftCount = estimator.estimateRowCount(left);
+    double rightCount = estimator.estimateRowCount(right);
+    return Math.max(
+        Math.max(leftCount, rightCount),
+        graph.losesOnlyKey(left, right)
+            ? leftCount * rightCount
+            : estimator.estimateRowCount(left | right));
   }
 
   /**
