@@ -49,6 +49,7 @@ public final class TokenBucket {
   private long busyUntilNanos;
   private @Nullable Entry inService;
   private Usage usage = Usage.NONE;
+  private long maxTotalBytes = Long.MAX_VALUE;
 
   public TokenBucket(Direction direction, Clock clock, long bytesPerSecond) {
     this.direction = direction;
@@ -65,6 +66,11 @@ public final class TokenBucket {
   /** Switches the throttle, from the next request on, and keeps its rate. */
   public synchronized void setEnabled(boolean newEnabled) {
     enabled = newEnabled;
+  }
+
+  /** Injects a stall: no request completes while the bytes of {@link #getUsage} exceed this. */
+  public synchronized void setMaxTotalBytes(long newMaxTotalBytes) {
+    maxTotalBytes = newMaxTotalBytes;
   }
 
   /** Returns the totals since the start. */
@@ -90,13 +96,17 @@ public final class TokenBucket {
       }
       // A quantum is longer than the burst, so a request that completes here was not split.
       Entry started = startService(entry);
-      if (busyUntilNanos > entry.arrivalNanos) {
+      if (busyUntilNanos > entry.arrivalNanos || isStalled()) {
         inService = started;
         scheduleTimer(entry.arrivalNanos);
         return;
       }
     }
     onCompletion.run();
+  }
+
+  private boolean isStalled() {
+    return usage.bytes() > maxTotalBytes;
   }
 
   private boolean isThrottled() {
@@ -123,7 +133,7 @@ public final class TokenBucket {
   }
 
   private void scheduleTimer(long nowNanos) {
-    long minimumDelayNanos = queue.isEmpty() ? 0 : BACKLOG_TIMER_NANOS;
+    long minimumDelayNanos = queue.isEmpty() && !isStalled() ? 0 : BACKLOG_TIMER_NANOS;
     clock.schedule(Math.max(busyUntilNanos - nowNanos, minimumDelayNanos), this::completeRequests);
   }
 
@@ -131,7 +141,7 @@ public final class TokenBucket {
     List<Entry> completed = new ArrayList<>();
     synchronized (this) {
       long nowNanos = clock.getNanoTime();
-      while (inService != null && busyUntilNanos <= nowNanos) {
+      while (inService != null && busyUntilNanos <= nowNanos && !isStalled()) {
         completed.add(inService);
         inService = startNextRequest();
       }

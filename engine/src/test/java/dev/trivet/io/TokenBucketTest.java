@@ -45,6 +45,20 @@ class TokenBucketTest {
     assertThat(completedBytes).isEqualTo(RATE / 50);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 100_000})
+  void completesNoRequestBeyondMaxTotalBytes(int requestBytes) {
+    bucket.setMaxTotalBytes(5L * requestBytes);
+    submitRequests(6, requestBytes);
+    clock.jump(Duration.ofSeconds(1));
+    clock.advance(Duration.ofSeconds(1));
+    assertThat(completedBytes).isEqualTo(5L * requestBytes);
+
+    bucket.setMaxTotalBytes(Long.MAX_VALUE);
+    clock.advance(Duration.ofSeconds(1));
+    assertThat(completedBytes).isEqualTo(6L * requestBytes);
+  }
+
   @Test
   void aLowerRankInterruptsALongRequest() {
     List<String> order = new ArrayList<>();

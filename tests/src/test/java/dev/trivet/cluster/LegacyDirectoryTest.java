@@ -63,6 +63,24 @@ class LegacyDirectoryTest extends LoadFixture {
   }
 
   @Test
+  void unformattedDirectoryWithAnUnexplainedLoadIsRefusedAndKeepsItsFiles() throws IOException {
+    createStoppedCluster();
+    Path lastFile = findLastLoadFile();
+    Files.move(lastFile, lastFile.resolveSibling("573-1-0of1.data"));
+    List<Path> files = listFiles(WORKER, DATA_FILES);
+
+    restartNode(COORDINATOR);
+    cluster.getWorkerIds().forEach(cluster::startNode);
+
+    InProcessCluster.waitUntil(
+        "the worker refuses its directory for the missing sections",
+        () ->
+            callWorker(new GetDiskStatus()).refusals().stream()
+                .anyMatch(refusal -> refusal.contains("lacks sections")));
+    assertThat(files).allMatch(Files::exists);
+  }
+
+  @Test
   void manyLoadsAreListedInPages() throws IOException {
     copyDirectory(STORED_CLUSTER, directory);
     Path lastFile = findLastLoadFile();
@@ -96,12 +114,7 @@ class LegacyDirectoryTest extends LoadFixture {
 
   @Test
   void workerWhoseReplicaIsDownIsAdmittedOnceItsFilesAreDeclared() throws Exception {
-    startCluster(OPTIONS);
-    for (String nodeId : cluster.getNodeIds()) {
-      cluster.killNode(nodeId);
-      eraseDisks(nodeId);
-      copyDirectory(STORED_CLUSTER.resolve(nodeId), directory.resolve(nodeId));
-    }
+    createStoppedCluster();
     restartNode(COORDINATOR);
     cluster.startNode(WORKER);
     Membership membership = cluster.getCoordinator(COORDINATOR).getMembership();
@@ -111,6 +124,16 @@ class LegacyDirectoryTest extends LoadFixture {
 
     cluster.getConfig(WORKER).dataDirectories().forEach(DiskFormatter::formatDirectory);
     InProcessCluster.waitUntil("the worker is up", () -> membership.isUp(WORKER));
+  }
+
+  /** Gives each node the files of {@link #STORED_CLUSTER}. */
+  private void createStoppedCluster() throws IOException {
+    startCluster(OPTIONS);
+    for (String nodeId : cluster.getNodeIds()) {
+      cluster.killNode(nodeId);
+      eraseDisks(nodeId);
+      copyDirectory(STORED_CLUSTER.resolve(nodeId), directory.resolve(nodeId));
+    }
   }
 
   private <R> R callWorker(Request<R> request) {

@@ -12,17 +12,17 @@ import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.io.Futures;
+import dev.trivet.io.TokenBucket;
 import dev.trivet.io.disk.DiskFault;
-import dev.trivet.io.network.Link;
 import dev.trivet.io.network.NetworkFault;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.QueryMessages.ReportRange;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
-import dev.trivet.plan.QueryStatistics.FragmentRun;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.worker.Worker;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -220,13 +220,8 @@ class QueryRecoveryTest extends ClusterFixture {
     try (SqlClient client = new SqlClient(cluster.connect())) {
       client.execute(
           "CREATE TABLE facts AS SELECT i AS id, i * 11 % 400000 AS part FROM generate_series(0, 399999) i");
-      Link link = cluster.getNode(VICTIM).getTransport().getLink();
-      link.setRate(1_000_000);
-      link.setThrottled(true);
-      CompletableFuture<List<String>> plan = Futures.supplyAsync(() -> client.selectRows(sql));
-      spinUntil(() -> isSecondQueryPastABoundary() || plan.isDone());
-      inject(Fault.KILL);
-      assertThat(String.join("\n", plan.join()))
+      injectBefore(VICTIM, RunFragment.class, RunFragment::isResult, () -> inject(Fault.KILL));
+      assertThat(String.join("\n", client.selectRows(sql)))
           .containsPattern("Segment 1 .*output disk, mirrored.*\n.*\n.* in 1 attempt;")
           .containsPattern("output result.*\n.*\n.* in 2 attempts;");
     }
@@ -294,18 +289,29 @@ class QueryRecoveryTest extends ClusterFixture {
           "SET trivet.strategy = materialize_all; SET trivet.mirror_outputs = off;"
               + "SET trivet.buffer_cache = off");
       List<Path> dataFiles = listFiles("worker-0", ".*\\.data");
-      CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(QUERY));
       Random random = new Random(0);
-      spinUntil(
-          () ->
-              rows.isDone()
-                  || listTemporaryFiles(VICTIM).stream()
-                      .anyMatch(file -> FileCorruption.INVERT_BYTE.corruptFile(file, random)));
-      for (Path file : dataFiles) {
-        Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
-      }
-      assertThat(rows).as("the query when the sections become corrupt").isNotDone();
-      assertThat(rows.join()).isEqualTo(computeExpectedRows());
+      AtomicInteger fragmentCount = new AtomicInteger();
+      AtomicBoolean hasCorruptOutput = new AtomicBoolean();
+      injectBefore(
+          VICTIM,
+          RunFragment.class,
+          _ -> fragmentCount.incrementAndGet() == 2,
+          () -> {
+            dataFiles.forEach(QueryRecoveryTest::zeroFile);
+            hasCorruptOutput.set(
+                listTemporaryFiles(VICTIM).stream()
+                    .anyMatch(file -> FileCorruption.INVERT_BYTE.corruptFile(file, random)));
+          });
+      assertThat(client.selectRows(QUERY)).isEqualTo(computeExpectedRows());
+      assertThat(hasCorruptOutput).as("the first fragment's output was corrupted").isTrue();
+    }
+  }
+
+  private static void zeroFile(Path file) {
+    try {
+      Files.write(file, new byte[(int) Files.size(file)], StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -497,14 +503,22 @@ class QueryRecoveryTest extends ClusterFixture {
     return List.of(0, 1, 2).stream().map(tag -> tag + "|" + counts[tag] + "|" + sums[tag]).toList();
   }
 
+  /** The victim's link stalls at {@code progress}, so the query cannot end before the fault. */
   private List<String> runWithFault(SqlClient client, String sql, Fault fault, double progress) {
-    long startBytes = getSentBytes();
+    TokenBucket sendBucket = cluster.getNode(VICTIM).getTransport().getLink().getSendBucket();
+    long startBytes = sendBucket.getUsage().bytes();
     client.selectRows(sql);
-    long faultBytes = getSentBytes() + (long) ((getSentBytes() - startBytes) * progress);
+    long endBytes = sendBucket.getUsage().bytes();
+    long faultBytes = endBytes + (long) ((endBytes - startBytes) * progress);
+    sendBucket.setMaxTotalBytes(faultBytes);
     CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(sql));
-    spinUntil(() -> getSentBytes() >= faultBytes || rows.isDone());
-    assertThat(rows).as("the query when the fault strikes").isNotDone();
-    inject(fault);
+    try {
+      spinUntil(() -> sendBucket.getUsage().bytes() > faultBytes || rows.isDone());
+      assertThat(rows).as("the query when the fault strikes").isNotDone();
+      inject(fault);
+    } finally {
+      sendBucket.setMaxTotalBytes(Long.MAX_VALUE);
+    }
     return rows.join();
   }
 
@@ -545,20 +559,8 @@ class QueryRecoveryTest extends ClusterFixture {
     }
   }
 
-  private boolean isSecondQueryPastABoundary() {
-    return cluster.getCoordinator("coordinator-0").getSessions().getQueryLog().getRecords().stream()
-        .skip(1)
-        .flatMap(query -> query.getProgress().getStatistics().stream())
-        .flatMap(statistics -> statistics.fragments().stream())
-        .anyMatch(FragmentRun::isCommitted);
-  }
-
   private List<Path> listTemporaryFiles(String nodeId) {
     return new NodeFiles(cluster.getConfig(nodeId).dataDirectories()).listFiles("temporary");
-  }
-
-  private long getSentBytes() {
-    return cluster.getNode(VICTIM).getTransport().getLink().getSendBucket().getUsage().bytes();
   }
 
   private void waitUntilReleased() {

@@ -21,6 +21,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.TokenBucket;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFault;
 import dev.trivet.io.disk.DiskRates;
 import dev.trivet.storage.EventTable;
 import dev.trivet.storage.Storage;
@@ -272,7 +273,7 @@ class ScanTest {
     assertThat(copyBytes).hasValue(0);
   }
 
-  /** The low rate leaves most reads of the first scan pending when it is discarded. */
+  /** The stalled disks leave the reads of the first scan pending when it is discarded. */
   @Test
   void scanReadsTheSlicesWhoseSharedReadWasCanceled() {
     SharedReads sharedReads = new SharedReads(_ -> 2, _ -> true);
@@ -281,11 +282,11 @@ class ScanTest {
     ParallelScan first = planSharedScan(request, sharedReads);
     ParallelScan second = planSharedScan(request, sharedReads);
     List<Disk> disks = cluster.getNode("b").disks();
-    disks.forEach(disk -> disk.getThrottle().setRate(100_000));
+    disks.forEach(disk -> disk.setFault(DiskFault.STALLED_READS));
     first.startReads();
     second.startReads();
     first.discard();
-    disks.forEach(disk -> disk.getThrottle().setRate(TokenBucket.UNLIMITED));
+    disks.forEach(disk -> disk.setFault(DiskFault.NONE));
     assertThat(readRows(second, request)).isEqualTo(expectedRows);
   }
 
