@@ -23,8 +23,15 @@ final class LinkCalibrator {
 
   private static final int MAX_IN_FLIGHT_COUNT = 32;
   private static final int SAMPLE_COUNT = 3;
-  private static final int MAX_SAMPLE_COUNT = 8;
-  private static final double MIN_RISE_FACTOR = 1.2;
+
+  /** Ends the calibration also on a clock that does not advance. */
+  private static final int MAX_SAMPLE_COUNT = 16;
+
+  /**
+   * Cold code makes the first transfers slow. A fixed time also keeps the workers in step: one that
+   * continued after its peer would measure a link that carries only one direction.
+   */
+  private static final double MIN_TOTAL_SECONDS = 0.8;
 
   /** Long enough to exhaust a traffic shaper's burst, and to make a round trip negligible. */
   private static final double MIN_TRANSFER_SECONDS = 0.1;
@@ -71,8 +78,8 @@ final class LinkCalibrator {
   }
 
   /**
-   * Doubles the transfer until it takes {@link #MIN_TRANSFER_SECONDS}, and repeats it until its
-   * rate stops rising: cold code and a new connection's congestion window make the first ones slow.
+   * Doubles the transfer until it takes {@link #MIN_TRANSFER_SECONDS}, and repeats it for {@link
+   * #MIN_TOTAL_SECONDS}.
    *
    * @param transferSeconds transfers a number of frames, and returns the time
    * @return the median bytes per second of the last {@link #SAMPLE_COUNT} transfers
@@ -80,8 +87,11 @@ final class LinkCalibrator {
   static double sampleRate(IntToDoubleFunction transferSeconds) {
     int frameCount = 1;
     List<Double> rates = new ArrayList<>();
-    while (rates.size() < MAX_SAMPLE_COUNT && (rates.size() < SAMPLE_COUNT || isRising(rates))) {
+    double totalSeconds = 0;
+    while (rates.size() < SAMPLE_COUNT
+        || (totalSeconds < MIN_TOTAL_SECONDS && rates.size() < MAX_SAMPLE_COUNT)) {
       double seconds = transferSeconds.applyAsDouble(frameCount);
+      totalSeconds += seconds;
       if (seconds < MIN_TRANSFER_SECONDS && frameCount < MAX_FRAME_COUNT) {
         frameCount *= 2;
         rates.clear();
@@ -90,10 +100,6 @@ final class LinkCalibrator {
       }
     }
     return rates.reversed().stream().limit(SAMPLE_COUNT).sorted().toList().get(SAMPLE_COUNT / 2);
-  }
-
-  private static boolean isRising(List<Double> rates) {
-    return rates.getLast() > MIN_RISE_FACTOR * rates.get(rates.size() - SAMPLE_COUNT);
   }
 
   /** Uses the peer's clock, from an extra first frame on, because replies queue behind its data. */
