@@ -25,6 +25,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [Planning time of large join graphs](planning-time.md)
 - [Telling the planner what is cached](cached-scan-costs.md)
 - [Tracking rates, and shares for slow workers](node-shares.md)
+- [Equal scans on unequal disks](replica-shares.md)
 - [Revising a running plan](replanning.md)
 - [Replicating a build side](replication.md)
 - [Copies of small tables on every worker](table-copies.md)

@@ -19,6 +19,6 @@ the lowest ratios, and discounts no scan by more bytes than the caches hold. The
 cached traffic is therefore underestimated, and lowers the ratio for the next query.
 
 Node shares still assume that the disks read everything. Otherwise a warm cache would move buckets to workers with one
-disk, which have not cached them.
+disk, which have not cached them. [Replica shares](replica-shares.md) later gave those workers a full share for all cached queries.
 
 **Not measured.** The effect on elapsed time: the machine was too loaded.

@@ -106,8 +106,8 @@ One run of `EXPLAIN ANALYZE` each. "Disk" is the mean busy time of the two-disk 
 |---|---|
 | [Compression was priced as twice the CPU time](exchange-compression.md#a-wrong-guess-compression-doubles-the-cpu-time) | Fixed after the run; not measured on these machines |
 | [Bug 1281](bugs/bug-1281-drained-buffers-stall-an-exchange.md): workers stall an exchange in turn | Fixed after the run; not measured on these machines |
-| [Bug 1282](bugs/bug-1282-cached-scans-avoid-one-disk-workers.md): cached scans leave one-disk workers idle | Open |
-| [Bug 1283](bugs/bug-1283-link-calibration-is-low.md): the calibrated link rate is a third of the real one | Open |
+| [Bug 1282](bugs/bug-1282-cached-scans-avoid-one-disk-workers.md): cached scans leave one-disk workers idle | Fixed after the run; not measured on these machines |
+| [Bug 1283](bugs/bug-1283-link-calibration-is-low.md): the calibrated link rate is a third of the real one | Fixed after the run; not measured on these machines |
 
 My first guess for q12 was the collector, because the processes used 2.5 times the query's CPU time. The pauses were under 4 s a minute.
 The extra CPU time was compression, and the extra wait was bug 1281.
