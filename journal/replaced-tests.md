@@ -34,7 +34,7 @@ That keeps the old tests as strict, and means that `benchmark faults` does not c
 | `MemoryPoolTest` | The cache may fill 95%, not 80%. A brief peak is ended by the grant's reclaimer, since a futile eviction is now skipped. | As strict: exact sizes, and two new methods |
 | `BufferCacheTest` | A smaller pool gives the cache the same 80,000 bytes. | As strict |
 | `ScrubberTest` | A constant count of cache lookups, and a new method for a growing one | As strict |
-| `MemoryPreemptionTest` | The same query is now a constant, and methods are new. For a while it disabled `join_indexes`; now it has a predicate that no index serves. The first method waits for the probe, and repeats its load until one preempts the query, since a load once fitted without. | As strict: default settings again, and it also expects the restored grant |
+| `MemoryPreemptionTest` | The same query is now a constant, and methods are new. For a while it disabled `join_indexes`; now it has a predicate that no index serves. The first method waits for the probe, and repeats its load until one preempts the query, since a load that began during the build made it spill, and then preempted nothing. | As strict: default settings again, and it also expects the restored grant |
 | `DegradationDetectorTest` | A simulated probe only raises the reported rate, as the real one does. | Stricter: the same assertions, and noise |
 | `MoveSpaceTest` against a5db98fe | It also runs without holes, where one method checks only two copies. | Stricter |
 | `LowFreeSpaceTest` | A later rewrite replaces a sleep of 200 ms. 20,000 bytes are free, not 1,000. The old parts must exist, but others may. | As strict for the postponed rewrite; it would miss an extra file. |

@@ -18,11 +18,12 @@
 2. A sender with such windows sent blocks of a few hundred bytes. At 256 bytes it alternated: its blocks grew to 1 KB for the grid, the next step
    chose the direct route and shrank them, and each waited for a round trip with a grant. Another query's lease has the same effect.
 
-**Fix.** `FragmentAnalysis` counts the repartitions of a pipeline as sharers. And a sender whose windows cover only blocks under 2 KB
-stays on the grid, with an eighth of the budget at most, so that the windows can grow again.
+**Fix.** `FragmentAnalysis` counts the repartitions of a pipeline as sharers. And a sender whose windows cover only blocks under 683 bytes
+stays on the grid until they cover 2 KB, with an eighth of the budget at most, so that the windows can grow again.
 
 **Measurement.** `ExchangeCluster` with 64 workers, `siltmark-240`'s budget for each stream, and two consecutive repartitions of 32 KB a stream; every eighth
 worker starts with 40% of that. Four runs each. The host was too loaded for times, so these are counts of the worst worker.
+This table is from a version that took the grid below 2 KB.
 
 | Case | Messages sent | Blocks that waited for a grant |
 |---|---|---|
@@ -34,6 +35,18 @@ worker starts with 40% of that. Four runs each. The host was too loaded for time
 | The same with both | 2,376 to 2,392 | 0 |
 | Four stalled leases, with the sharers alone | 10,496 to 10,532 | 5,248 |
 | The same with both | 2,370 to 2,386 | 0 |
+
+**Three queries at once,** with the final threshold. The same model, in four alternating pairs:
+
+| Version | Messages, mean worker | Worst worker | MB, mean worker | Seconds |
+|---|---|---|---|---|
+| Before | 9,390 to 18,427 | 16,220 to 31,932 | 11.9 to 14.9 | 9.3, 4.1, 4.4, 3.2 |
+| After | 5,749 to 7,482 | 7,242 to 10,088 | 13.2 to 13.9 | 3.2, 2.6, 2.0, 4.1 |
+
+**Real queries showed no gain.** 40 workers with a sixth of the budget ran five queries at scale factor 3 in the random layout, at load averages of 120 to 200.
+All answers were exact, and no run stalled, before or after. Alone, the bytes were equal. Three clients at once took 57 and 86 s before, and 80 and 104 s after;
+the load hides any difference of that size. They sent about 6% more bytes after. With the threshold at 2 KB it was 70 s and up to 30% more, which is why it was lowered.
+Nothing was measured on 240 workers.
 
 **A wrong guess** was that the grants came from windows below two of the smallest blocks. Allowing every stream 512 bytes without a lease changed nothing.
 
