@@ -238,17 +238,16 @@ class RemoteLookupTest {
     String victimId = cluster.getWorkerIds().getLast();
     CompletableFuture<Void> firstReport = new CompletableFuture<>();
     CompletableFuture<Void> killed = firstReport.thenRunAsync(() -> cluster.killNode(victimId));
-    for (String nodeId : cluster.getNodeIds()) {
-      cluster
-          .getNode(nodeId)
-          .getTransport()
-          .setRequestInterceptor(
-              request -> {
-                if (request instanceof ReportRange) {
-                  firstReport.complete(null);
-                }
-              });
-    }
+    cluster
+        .getNode("coordinator-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof ReportRange) {
+                firstReport.complete(null);
+              }
+            });
+    FragmentReplies.withholdResultUntilKilled(cluster, victimId);
     assertThat(selectSortedRows(REMOTE_IN_RANGES + "SET trivet.batch_row_count = 2", sql))
         .isEqualTo(expected);
     int attemptCount = CheckpointRecoveryTest.getLastRun(cluster).attemptCount();

@@ -94,6 +94,7 @@ class SampleAndRecursionRecoveryTest extends ClusterFixture {
     client.execute(
         "SET trivet.strategy = right_deep; SET trivet.forced_optimizations = checkpoints");
     injectAtRequest("coordinator-0", ReportRange.class, 4, () -> cluster.killNode(VICTIM));
+    FragmentReplies.withholdResultUntilKilled(cluster, VICTIM);
     client.assertRows(
         """
         WITH s AS (SELECT id FROM tree TABLESAMPLE BERNOULLI (50))
