@@ -84,3 +84,41 @@ report, and relied on throttled links to hold the last range back. The data path
 them: in 20 runs the query took 80 to 700 ms, and resumed from 25, 50 or 75% of its buckets. So it could also end before the kill.
 Now `DiskFault.STALLED_READS` holds the last range's scan until three ranges are committed and the worker is dead. The test
 requires 70 to 80% where it required more than 0, and its other assertions are the same.
+
+## Other premises that only speed held
+
+A model-labelled audit after that failure. Each margin was measured without the fault, at a load average of 150 to 200 on 32 cores,
+so an idle machine has less, down to the throttle's bound: the remaining bytes over the link's rate, less its 20 ms of burst.
+
+| Test | Margin | Barrier |
+|---|---|---|
+| `QueryRecoveryTest`, 11 cases that fail a worker at a part of its sent bytes | 141 to 903 ms; the lowest bound is 34 ms. | `TokenBucket.setMaxTotalBytes` stalls the link at that part. The cases pass with a pause of 700 ms before the fault. |
+| `QueryRecoveryTest.queryWithDefaultSettings…` and `avoidedWorker…` | A bound of 330 ms for the first. The second polled for a file. | The fault precedes a `RunFragment`. |
+| `RemoteLookupTest.survivesTheLossOfAnOwner` and `SampleAndRecursionRecoveryTest.restartFromCheckpoints…` | No throttle, and no fragment waits for its `ReportRange`. The first query ended 0.5 to 1.6 s after the first report. | `FragmentReplies` withholds the victim's reply. Both pass with a pause of 3 s before the kill. |
+| `MemoryPreemptionTest.preemptedQueryReturnsExactRows` | Its load could start 15 to 100 ms before the build ended. That race failed the class's first method. | It waits for the probe. |
+| `ScanTest.scanReadsTheSlices…` | A throttle kept the reads pending. | `STALLED_READS` |
+
+| Left unchanged | Margin |
+|---|---|
+| `QueryRecoveryTest.queryRepeatsTheWorkInCorruptTemporaryFiles` | It polls every 0.2 ms for files that last for most of a throttled query of at least 260 ms. |
+| `ResizeTest.retirementIsGradual…` | It polls every 10 ms for a state that throttled disks hold for 1.8 s. |
+| `DegradedWorkerTest`, two joins on a usable link | The link is busy for 2.5 s or more, and a new rate needs 0.2 s. |
+| `ParallelInsertTest.rowsOfAKilledWriter…` | 31 s on a throttled link |
+| `RowChangeMaintenanceTest.constantUpdates…` | 4 to 11 loads against a limit of 45 |
+| `SharedReadsTest`, `ReplicaShareTest` | Ratios of 1.01 and 1.99 against 1.2 and 1.7; 231 kB against 50 kB |
+
+## Tests that changed after 7a0a6e47
+
+A model-labelled review by a model that wrote none of these changes, up to 3d7cccd4.
+
+| Commit | Test | Verdict |
+|---|---|---|
+| 81630375 | `QueryRecoveryTest` | Stricter. Its builds now come from the buffer cache. |
+| 039f58f2 | `LegacyDirectoryTest.equalLoads…` | It formats the directory now, and still fails if `mustKeepFiles` returns false. The old, unformatted input had no test; `unformattedDirectory…` restores it. |
+| | `DirectoryStateTest` | The refusal of missing sections moved to `UpgradeMountTest`, which checks it on a cluster. |
+| | `LateMountTest` | As strict: two methods moved to `MountFixture`. |
+| 53670115 | `ScanTest` | As strict: one new argument |
+| 116db346 | `CachedScanPlanTest` | Its baseline is a cold cache, not an unused one, since their layouts now differ by design. `ReplicaSharesTest` covers the unused one. The limits are the same. |
+| e9f5a1a6, 5cadd5f0 | `SqlParserTest`, `AlterTableTest` | As strict: each removed refusal is a feature now, and 12 refusals replace the 8. |
+| 3d7cccd4 | `MemoryPreemptionTest.loadCompletes…` | Stricter, except that it no longer requires the first load to preempt. That load did in 8 of 8 runs. |
+| Others | `MaterializedViewTest`, `ScriptTesterTest`, `ExternalClientTest`, `S3BackupTest`, `PartitionedInputTest`, `DiskLagDetectorTest` | As strict: new cases or arguments, or moved code |

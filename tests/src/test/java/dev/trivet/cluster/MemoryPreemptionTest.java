@@ -69,7 +69,8 @@ class MemoryPreemptionTest extends ClusterFixture {
       client.execute("SET statement_timeout = '90s'");
       try {
         // A table that is still being built would spill for the load.
-        InProcessCluster.waitUntil("the query probes", () -> hasJoinedRows(attempts.getLast()));
+        InProcessCluster.waitUntil(
+            "the query probes", () -> hasJoinedRows(attempts.getLast(), cluster.getWorkerIds()));
         // A load that happens to have spilled nearly all its staged rows fits beside the query.
         InProcessCluster.waitUntil(
             "the query runs again",
@@ -162,12 +163,14 @@ class MemoryPreemptionTest extends ClusterFixture {
         SqlClient reader = new SqlClient(cluster.connect())) {
       loader.execute(CREATE_TABLE);
       CompletableFuture<Void> restart = new CompletableFuture<>();
+      CompletableFuture<RunFragment> firstAttempt = new CompletableFuture<>();
       cluster
           .getNode("worker-1")
           .getTransport()
           .setRequestInterceptor(
               request -> {
                 if (request instanceof RunFragment run) {
+                  firstAttempt.complete(run);
                   if (run.options().memoryBytes() > 0) {
                     restart.complete(null);
                   }
@@ -180,6 +183,9 @@ class MemoryPreemptionTest extends ClusterFixture {
       InProcessCluster.waitUntil(
           "the query holds two thirds of memory_bytes",
           () -> rows.isDone() || getReservedBytes("worker-0") > options.memoryBytes() * 2 / 3);
+      // A table that is still being built would spill for the load, which then preempts nothing.
+      InProcessCluster.waitUntil(
+          "worker-0 probes", () -> hasJoinedRows(firstAttempt.join(), List.of("worker-0")));
 
       while (!restart.isDone() && !rows.isDone()) {
         loader.execute("BEGIN; " + CREATE_TABLE.replace("texts", "copied") + "; ROLLBACK");
@@ -258,12 +264,12 @@ class MemoryPreemptionTest extends ClusterFixture {
     }
   }
 
-  /** Returns whether a join of {@code attempt} has emitted rows on each worker. */
-  private boolean hasJoinedRows(RunFragment attempt) {
+  /** Returns whether a join of {@code attempt} has emitted rows on each of {@code nodeIds}. */
+  private boolean hasJoinedRows(RunFragment attempt, List<String> nodeIds) {
     List<PlanNode> nodes = Plans.findNodes(attempt.fragment().root(), PlanNode.class);
     Transport transport = cluster.getNode("coordinator-0").getTransport();
     GetProgress request = new GetProgress(attempt.queryId(), attempt.attemptId(), 0);
-    return attempt.layout().taskNodeIds().stream()
+    return nodeIds.stream()
         .map(
             nodeId ->
                 transport
