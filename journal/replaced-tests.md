@@ -105,11 +105,12 @@ so an idle machine has less, down to the throttle's bound: the remaining bytes o
 | `DegradedWorkerTest`, two joins on a usable link | The link is busy for 2.5 s or more, and a new rate needs 0.2 s. |
 | `ParallelInsertTest.rowsOfAKilledWriter…` | 31 s on a throttled link |
 | `RowChangeMaintenanceTest.constantUpdates…` | 4 to 11 loads against a limit of 45 |
+| `ReuseDifferentialTest` | 269 incremental answers against 60, and 103 hits against 30 |
 | `SharedReadsTest`, `ReplicaShareTest` | Ratios of 1.01 and 1.99 against 1.2 and 1.7; 231 kB against 50 kB |
 
 ## Tests that changed after 7a0a6e47
 
-A model-labelled review by a model that wrote none of these changes, up to 3d7cccd4.
+A model-labelled review by a model that wrote none of these changes, up to 426916dc.
 
 | Commit | Test | Verdict |
 |---|---|---|
@@ -118,7 +119,8 @@ A model-labelled review by a model that wrote none of these changes, up to 3d7cc
 | | `DirectoryStateTest` | The refusal of missing sections moved to `UpgradeMountTest`, which checks it on a cluster. |
 | | `LateMountTest` | As strict: two methods moved to `MountFixture`. |
 | 53670115 | `ScanTest` | As strict: one new argument |
-| 116db346 | `CachedScanPlanTest` | Its baseline is a cold cache, not an unused one, since their layouts now differ by design. `ReplicaSharesTest` covers the unused one. The limits are the same. |
+| 116db346 | `CachedScanPlanTest` | Weaker: its baseline became a cold cache, since the layout of an unused one now differs by design. A new method restores the old baseline with `replica_reads` disabled. |
+| b3cde34e | `LinkCalibratorTest` | Weaker: the warm-up was halved, and the case of a rate that always rises was removed. Both are restored. The second one's limit is 2.4 GB, not 1.3 GB, because a calibration now takes up to 16 samples, not 8. |
 | e9f5a1a6, 5cadd5f0 | `SqlParserTest`, `AlterTableTest` | As strict: each removed refusal is a feature now, and 12 refusals replace the 8. |
 | 3d7cccd4 | `MemoryPreemptionTest.loadCompletes…` | Stricter, except that it no longer requires the first load to preempt. That load did in 8 of 8 runs. |
 | Others | `MaterializedViewTest`, `ScriptTesterTest`, `ExternalClientTest`, `S3BackupTest`, `PartitionedInputTest`, `DiskLagDetectorTest` | As strict: new cases or arguments, or moved code |

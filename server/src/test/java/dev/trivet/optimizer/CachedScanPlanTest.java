@@ -23,6 +23,18 @@ class CachedScanPlanTest {
   }
 
   @Test
+  void withoutReplicaReadsCachedScansStayWhereUncachedOnesRun() {
+    TestPlanner planner = PLANNER.withSetting("disabled_optimizations", "replica_reads");
+    OptimizedPlan uncached = planScan(planner, CacheRatios.NONE);
+    OptimizedPlan cached = planScan(planner, new CacheRatios(1, 1, 1L << 40));
+    assertThat(cached.plan().layout().scanTasks()).isEqualTo(uncached.plan().layout().scanTasks());
+    assertThat(cached.prediction().getTotalWork().diskSeconds())
+        .isCloseTo(uncached.prediction().getTotalWork().diskSeconds() / 16, withinPercentage(1));
+    assertThat(planScan(planner, new CacheRatios(1, 1, 100_000)).prediction().seconds())
+        .isCloseTo(uncached.prediction().seconds(), withinPercentage(1));
+  }
+
+  @Test
   void hitsOnASmallTableOrOnOtherWorkersDoNotDiscountAScan() {
     CacheRatios smallTable = new CacheRatios(1, 1, 100_000);
     CacheRatios oneColdWorker = new CacheRatios(1, 1, 1L << 40).combineWorkers(CacheRatios.NONE);
@@ -44,8 +56,12 @@ class CachedScanPlanTest {
   }
 
   private static OptimizedPlan planScan(CacheRatios ratios) {
-    var resources = new ClusterResources(PLANNER.resources().workers(), 1, 0, ratios.roundRatios());
-    return new TestPlanner(PLANNER.tables(), PLANNER.placement(), resources, PLANNER.settings())
+    return planScan(PLANNER, ratios);
+  }
+
+  private static OptimizedPlan planScan(TestPlanner planner, CacheRatios ratios) {
+    var resources = new ClusterResources(planner.resources().workers(), 1, 0, ratios.roundRatios());
+    return new TestPlanner(planner.tables(), planner.placement(), resources, planner.settings())
         .plan("SELECT sum(net_amount) FROM sales");
   }
 }

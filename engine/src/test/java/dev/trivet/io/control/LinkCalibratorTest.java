@@ -40,8 +40,8 @@ class LinkCalibratorTest {
   }
 
   @Test
-  void aLinkThatWarmsUpOver100MegabytesIsMeasuredAtItsFinalRate() {
-    SimulatedLink link = new SimulatedLink(bytes -> Math.min(450e6, 100e6 + 3.5 * bytes));
+  void aLinkThatWarmsUpOver200MegabytesIsMeasuredAtItsFinalRate() {
+    SimulatedLink link = new SimulatedLink(bytes -> Math.min(450e6, 100e6 + 1.75 * bytes));
     assertThat(LinkCalibrator.sampleRate(link)).isCloseTo(450e6, withinPercentage(10));
     assertThat(link.elapsedSeconds).isLessThan(2);
   }
@@ -50,6 +50,13 @@ class LinkCalibratorTest {
   void aShapersBurstDoesNotRaiseTheRate() {
     SimulatedLink link = new SimulatedLink(bytes -> bytes < 4e6 ? 1e9 : 2e7);
     assertThat(LinkCalibrator.sampleRate(link)).isCloseTo(2e7, withinPercentage(1));
+  }
+
+  @Test
+  void aRateThatAlwaysRisesEndsTheCalibration() {
+    SimulatedLink link = new SimulatedLink(bytes -> 1e8 + 100 * bytes);
+    assertThat(LinkCalibrator.sampleRate(link)).isPositive();
+    assertThat(link.sentBytes).isLessThan(2.4e9);
   }
 
   @Test
