@@ -10,4 +10,9 @@ files now applies to more cases, and this variant does not bound new files eithe
 
 **Cause.** A rewrite needs room for a file's remaining sections, and 483b29c0 deleted the temporary moves that made room.
 
-**To reproduce,** pass `Long.MAX_VALUE` to `Groups.cutByWeight` in `MoveSpaceTest.addFiles`. No committed test has this case.
+**Not fixed,** because that needs the temporary moves again, or a rewrite that splits old files before the disk is full.
+
+**Test.** `MoveSpaceTest.addedWorkersFreeTheSpaceOfUnboundedFiles` starts with one file for each load and worker, and bounds only
+new files, as an upgraded cluster does. With holes its five cases pass. Without holes they are expected failures: no worker lags
+and every section has its two copies, but sparse files remain. For the 13 cases above, pass `Long.MAX_VALUE` to
+`Groups.cutByWeight` in `MoveSpaceTest.addFiles`.

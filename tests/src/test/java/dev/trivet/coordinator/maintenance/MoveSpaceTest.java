@@ -8,6 +8,7 @@ import dev.trivet.catalog.ReplicaMaps;
 import dev.trivet.catalog.Table;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Sizing;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.BucketSet;
 import dev.trivet.storage.table.CatalogHistory;
@@ -91,6 +92,33 @@ class MoveSpaceTest {
     storeLoads(loadCount, 0.97);
     resizeCluster(workerCount);
     assertMoveIsComplete();
+  }
+
+  /** Release 4b242d6e wrote one file for each load and worker, whatever its size. */
+  @ParameterizedTest
+  @CsvSource({"1, 6", "7, 6", "1, 5", "7, 5", "7, 4"})
+  void addedWorkersFreeTheSpaceOfUnboundedFiles(int loadCount, int workerCount) {
+    storeLoads(loadCount, 0.97);
+    List<DataFile> mergedFiles =
+        files.stream()
+            .map(
+                file ->
+                    new DataFile(
+                        file.nodeId,
+                        file.loadId,
+                        describeLoad(file.nodeId, file.loadId).buckets(),
+                        0))
+            .distinct()
+            .toList();
+    files.clear();
+    files.addAll(mergedFiles);
+    resizeCluster(workerCount);
+    assertTwoCopies();
+    if (hasHoles) {
+      assertMoveIsComplete();
+    } else {
+      ExpectedFailure.assertBugShows(1411, "sparse files", this::assertMoveIsComplete);
+    }
   }
 
   @Test
@@ -322,7 +350,7 @@ class MoveSpaceTest {
     assertThat(laggingIds).isEmpty();
     assertThat(mapsByLoad.values())
         .allMatch(map -> ReplicaMaps.listReplicas(map).equals(placement.replicas()));
-    assertThat(files).noneMatch(DataFile::isSparse);
+    assertThat(files).as("sparse files").noneMatch(DataFile::isSparse);
     assertTwoCopies();
   }
 
