@@ -164,6 +164,7 @@ open ones are in the [known issues](../README.md#known-issues).
 ## Checks
 
 - [An independent check of the guarantees under faults](fault-check.md)
+- [An independent check of loading, table definitions and the new SQL](feature-check.md)
 - [The differential tester](differential-tester.md)
 - [Generating expressions for the differential tester](expression-generator.md)
 - [Are the replaced tests as strict?](replaced-tests.md)
