@@ -57,6 +57,9 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
     if (settings.hashCode() % 3 == 0) {
       forced += ", array_tables, lookup_chains, payload_dictionaries, radix_partitions";
     }
+    if (Math.floorMod(settings.hashCode(), 11) < 3) {
+      forced += ", compact_tables, replica_reads";
+    }
     return Stream.concat(
             settings.stream(),
             Stream.of(tableSetting, "SET trivet.forced_optimizations = '" + forced + "'"))
