@@ -63,6 +63,11 @@ SELECT to_char(ends, 'HH12:MI:SS.MS AM'), date_trunc('hour', ends), make_time(id
 --> 12:00:00.000 AM|24:00:00|03:02:03.5
 SELECT make_time(24, 0, 1);
 --> ERROR 22008: time field value out of range: 24:00:01
+-- The seconds are rounded to microseconds before their range is checked.
+SELECT make_timestamp(2024, 3, 10, 2, 30, -5e-20), make_timestamp(2024, 3, 10, 2, 30, 60.0000001);
+--> 2024-03-10 02:30:00|2024-03-10 02:31:00
+SELECT make_timestamp(2024, 3, 10, 2, 30, -1);
+--> ERROR 22008: time field value out of range: 2:30:-1
 -- Casts and input
 SET TIME ZONE 'Europe/Berlin';
 SELECT id, logged::time, logged::timestamp::time, ends::interval FROM shifts;

@@ -9,7 +9,6 @@ import static dev.trivet.columnar.DataType.TEXT;
 import static dev.trivet.columnar.DataType.TIME;
 import static dev.trivet.columnar.DataType.TIMESTAMP;
 import static dev.trivet.columnar.DataType.TIMESTAMPTZ;
-import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
@@ -320,19 +319,7 @@ final class DateTimeFunctions {
   }
 
   private static long makeTimestamp(Arguments row) {
-    int hour = row.getInt(3);
-    int minute = row.getInt(4);
-    double second = row.getDouble(5);
-    long time = DateTimes.combineTime(hour, minute, toMicroseconds(second));
-    if (hour < 0
-        || minute < 0
-        || minute > 59
-        || second < 0
-        || second > 60
-        || time > MICROSECONDS_PER_DAY) {
-      throw DateTimeParser.createFieldOverflow(hour + ":" + minute + ":" + second);
-    }
-    return DateTimes.combine(makeDate(row), time);
+    return DateTimes.combine(makeDate(row), TimeFunctions.makeTime(row, 3));
   }
 
   private static long makeInstant(Arguments row) {

@@ -39,7 +39,7 @@ final class TimeFunctions {
         .computeObject(row -> new Interval(0, 0, row.getLong(0) - row.getLong(1)));
     registry
         .define("make_time", TIME, INTEGER, INTEGER, DOUBLE)
-        .computeLong(TimeFunctions::makeTime);
+        .computeLong(row -> makeTime(row, 0));
     registerCasts(registry);
   }
 
@@ -63,10 +63,11 @@ final class TimeFunctions {
         .computeLong(row -> DateTimes.getTimeOfDay(DateTimeFunctions.getLocal(row, 0)));
   }
 
-  private static long makeTime(Arguments row) {
-    int hour = row.getInt(0);
-    int minute = row.getInt(1);
-    double microseconds = Math.rint(row.getDouble(2) * 1e6);
+  /** Combines the hour at {@code hourIndex}, the minute and the rounded second that follow it. */
+  static long makeTime(Arguments row, int hourIndex) {
+    int hour = row.getInt(hourIndex);
+    int minute = row.getInt(hourIndex + 1);
+    double microseconds = Math.rint(row.getDouble(hourIndex + 2) * 1e6);
     boolean areFieldsValid =
         hour >= 0
             && hour <= 24
@@ -76,7 +77,7 @@ final class TimeFunctions {
             && microseconds <= 60e6;
     long time = areFieldsValid ? DateTimes.combineTime(hour, minute, (long) microseconds) : -1;
     if (!TypeRanges.contains(TIME, time)) {
-      String secondText = row.formatValue(2, ZoneOffset.UTC).replaceFirst("^.$", "0$0");
+      String secondText = row.formatValue(hourIndex + 2, ZoneOffset.UTC).replaceFirst("^.$", "0$0");
       throw new TrivetException(
           SqlState.DATETIME_FIELD_OVERFLOW,
           "time field value out of range: %d:%02d:%s".formatted(hour, minute, secondText));
