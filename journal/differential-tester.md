@@ -91,3 +91,33 @@ first row, the history had 1,738 hits, 2,346 incremental answers, 697 from views
 
 Not covered on the packaged cluster: PostgreSQL as the reference, `FOR SYSTEM_TIME AS OF`, text distribution keys,
 resizing, and more than 1,024 loads. Compaction was enabled, but not forced.
+
+## Forced plan shapes
+
+The generator never forced `compact_tables` or `replica_reads`; now it does. Forcing does not show that a shape applies,
+so a temporary patch of `ca5957ad` explained 1,967 joins from seed 194,000,000, which all equaled PostgreSQL 15. A plan
+counts if `EXPLAIN ANALYZE` names the shape, or, where it has no name, if disabling it changes the stages.
+
+| Optimization | Plans / forced | Optimization | Plans / forced | Optimization | Plans / forced |
+|---|---|---|---|---|---|
+| `replanning` | 508 / 762 | `array_tables` | 232 / 645 | `table_copies` | 48 / 188 |
+| `radix_partitions` | 507 / 645 | `range_filters` | 189 / 796 | `deferred_joins` | 11 / 362 |
+| `checkpoints` | 474 / 579 | `eager_aggregation` | 149 / 362 | `payload_dictionaries` | 7 / 645 |
+| `replication` | 412 / 588 | `partition_reuse` | 140 / 396 | `lookup_chains` | 4 / 645 |
+| `compact_tables` | 375 / 550 | `remote_lookups` | 134 / 388 | `cte_inlining` | 3 / 362 |
+| `semi_join_reduction` | 366 / 762 | `early_projections` | 121 / 396 | `late_lookups` | 1 / 400 |
+| `join_indexes` | 246 / 758 | `partition_splitting` | 97 / 400 | `replica_reads` | 0 / 550 |
+
+Temporary scripts therefore compared queries with DuckDB on tables of 1.4 to 3 million rows, with deleted rows and altered
+columns, on 5 and then 9 workers of 48 MB with unequal disks. No answer differed, and no query failed.
+
+| Queries at `ca5957ad` | Compared | Also |
+|---|---|---|
+| Limited sorts over joins, self-joins, aggregates and windows | 1,402 | 136 cancellations, 4 added workers, 2 killed workers |
+| Written for the five rarest shapes other than `replica_reads` | 661 | 126 plans with `cte_inlining`, 114 `deferred_joins`, 87 `lookup_chains`, 17 `late_lookups`, and none with `payload_dictionaries` |
+| 12 fixed queries from 8 clients, to fill the pool | 1,173 | |
+
+Temporary counters confirmed that these reached the pruning of pending lookup rows, shared reads and their fallback, replica
+reads, small tables in the headroom, short direct windows, and, only a few times, the stepwise drain of a radix buffer.
+
+DuckDB's answer to seed 77160465 is wrong: PostgreSQL 15 gives Trivet's.

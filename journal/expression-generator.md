@@ -105,3 +105,10 @@ then, a strict call is not folded to NULL if one of its constant arguments fails
 
 Recent runs found up to three differences in 50,000 statements, so one clean run does not show that
 none remain.
+
+## After `time` and `uuid` were added
+
+| Commit | First seed | Compared | Refused | Ambiguous | Evaluation order | Skipped | Failures |
+|---|---|---|---|---|---|---|---|
+| `b1dd4ea5` | 193,000,000 | 54,146 | 608 | 323 | 81 | 20 | 1: [bug 1480](bugs/bug-1480-seconds-checked-before-rounding.md) |
+| `6b62eb0b` | 194,000,000 | 54,145 | 596 | 325 | 80 | 15 | 1: [bug 1481](bugs/bug-1481-sqlstate-of-an-invalid-time.md) |
