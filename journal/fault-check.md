@@ -214,3 +214,37 @@ A tester (a model) who wrote none of them recorded 47,140 statements under 41 fa
 Once, with the leader partitioned, all coordinators stalled for 10 s; the cause is unknown. The record covers neither `MERGE`, S3, the expiry
 of retained rows, full disks, power loss, racks, slow workers nor spills. A second tester compared about 14,600 answers with the cache on and
 off, and found bugs 1380 and 1381.
+
+## After table rewrites, exports and recursive queries
+
+A tester (a model) who wrote none of them ran the package with default node settings, on 3 coordinators and 6 workers in three racks.
+Other work kept the machine's load average at 60 to 190 on 32 cores. One transaction in five had random planner settings, and one reader had 1 MB so that it spilled.
+Three writers repeated their transactions in DuckDB, and each answer had to equal a version that its interval allows. The other
+clients shared tables whose rows name their load. The checker reported all 13 errors that were planted in a copy of a record.
+
+| Commit | Seeds | Requests, with connects and `SET`s | Faults of a node | Violations |
+|---|---|---|---|---|
+| 74541f8b | 1, 2 | 22,615 | 45 | Two statements over 25 s: [bug 1440](bugs/bug-1440-join-order-loses-its-key.md) |
+| b1dd4ea5 | 3 | 18,376 | 43 | none |
+| 8a977bad (its fix) and ca5957ad | 4 to 6 | 42,542 | 94 | none |
+| 426916dc | 7, 8 | 29,689 | 64 | none |
+
+No row was lost, repeated or stale in 9,004 commits and 14,428 answers, and no revoked grant was honored.
+
+- **Traffic:** labeled loads, `UPDATE`, `DELETE`, `MERGE`, `FOR SYSTEM_TIME`, `WITH RECURSIVE`, 1,056 changes of a type, a distribution or `NOT NULL`, 484 exports, 423 restores (most with `--table`'s
+  option), and 180 `UNDROP`s. The query history shows 2,428 cache hits, 1,005 incremental answers, 945 from views, and over 300 statements that spilled.
+- **Faults:** 93 scenarios of up to three overlapping kills, freezes, partitions, emptied disks and throttled workers. They include 18 partitions of the
+  leader, 9 racks that were killed and emptied (two for 72 s), 9 that were killed, frozen or cut off, and 5 kills of all nodes.
+- **`benchmark faults --overlap`** added 88 faults and 2,624 loads without a violation, with full, failed and old disks and power loss. Nine schedules
+  ran in one JVM at 74541f8b, and one on `small-5` at 8a977bad.
+
+Other findings:
+
+- [Bug 1441](bugs/bug-1441-writes-wait-for-failed-workers.md), open: a running write waits 10 s or more for workers that are already declared failed.
+  No partition of the leader stalled all other coordinators for 10 s. Writes that a lost worker held up resembled that, so this bug may explain the earlier report.
+- An emptied worker that returned while two others were down was reported once to have files of another catalog. The evidence fits the false alarm of
+  `LOST_START`. It cleared without an operator, and no statement failed with `55000`.
+- **Mistakes in the check:** it sent `MERGE ... INSERT` under a label, which is refused (seed 1). It also did not expect `42P01` in a `REPEATABLE READ` snapshot that was
+  taken while the table was dropped (seed 2). Both were corrected for the later seeds, and no limit was changed.
+- **Not checked:** S3, TLS, resizing, upgrades, the expiry of retained rows, a restore into another cluster, copy counts and leaks beyond the benchmark's own, real
+  power loss, several machines, and tables of over about a million rows. Full disks met only the benchmark's clients, and so no export, backup or rewrite.
