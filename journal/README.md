@@ -7,6 +7,8 @@ open ones are in the [known issues](../README.md#known-issues).
 ## Whole-system measurements
 
 - [The baseline](baseline.md)
+- [Figures of earlier builds](earlier-figures.md)
+- [Measuring the new data path](final-figures.md)
 - [Waits under load, before and after the new data path](waits-under-load.md)
 - [1 TB on 24 machines](terabyte.md)
 - [Dashboard traffic](dashboard-traffic.md)

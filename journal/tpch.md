@@ -53,5 +53,5 @@ DuckDB's own time for it was 31 ms on six cores and 68 ms in the final run, so t
 
 ## TPC-DS
 
-It was timed once at scale factor 1 and not tuned; [the figures](../docs/performance/operators.md) name the
+It was timed once at scale factor 1 and not tuned; [the figures](earlier-figures.md#tpc-ds-scale-factor-1) name the
 causes of the worst ratios. Merging scalar subqueries over one table, and 128-bit `numeric` sums, come next.
