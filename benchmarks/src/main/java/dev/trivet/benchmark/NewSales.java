@@ -29,7 +29,7 @@ public record NewSales(SiltmarkWorkload workload, Dataset dataset, Schedule sche
     }
   }
 
-  /** Baskets come first: without their sales they change no answer, so a load is one step. */
+  /** Baskets commit first: without their sales they change no answer of the 12 queries. */
   static final List<String> TABLES = List.of("baskets", "sales");
 
   public NewSales(SiltmarkWorkload workload, Dataset dataset) {

@@ -1,7 +1,5 @@
 package dev.trivet.benchmark;
 
-import static java.util.stream.Collectors.joining;
-
 import dev.trivet.benchmark.TrafficClient.Outcome;
 import dev.trivet.benchmark.Workload.Query;
 import java.io.IOException;
@@ -88,6 +86,11 @@ public final class SnapshotReference implements AutoCloseable {
         count++) {
       Query query = outcome.query();
       failure = new AnswerVerifier(query.sql(), getAnswer(query, count)).findDifference(answer);
+      if (failure.isPresent() && count < outcome.maxLoadCount() && isUnsplit(query)) {
+        // The next load's baskets commit before its sales, which an anti or outer join can see.
+        Answer expected = computeUnsplitAnswer(query, count + 1, count);
+        failure = new AnswerVerifier(query.sql(), expected).findDifference(answer);
+      }
     }
     return failure;
   }
@@ -98,8 +101,8 @@ public final class SnapshotReference implements AutoCloseable {
   }
 
   Answer getAnswer(Query query, int loadCount) throws IOException, SQLException {
-    if (dataset.partialResults() == null && !QueryMerge.isDefined(query)) {
-      return computeUnsplitAnswer(query, loadCount);
+    if (isUnsplit(query)) {
+      return computeUnsplitAnswer(query, loadCount, loadCount);
     }
     QueryMerge merge = QueryMerge.readMerge(query);
     Path file =
@@ -111,12 +114,19 @@ public final class SnapshotReference implements AutoCloseable {
     return JsonMapper.shared().readValue(file, Answer.class);
   }
 
-  Answer computeUnsplitAnswer(Query query, int loadCount) throws IOException, SQLException {
+  Answer computeUnsplitAnswer(Query query, int basketLoadCount, int salesLoadCount)
+      throws IOException, SQLException {
     String views =
-        NewSales.TABLES.stream()
-            .map(table -> defineView(table, readBaseFiles(table) + readNewFiles(table, loadCount)))
-            .collect(joining());
+        defineUnsplitView("baskets", basketLoadCount) + defineUnsplitView("sales", salesLoadCount);
     return dataset.getReferenceAnswer(new Query(query.name(), views + query.sql()));
+  }
+
+  private boolean isUnsplit(Query query) {
+    return dataset.partialResults() == null && !QueryMerge.isDefined(query);
+  }
+
+  private String defineUnsplitView(String table, int loadCount) {
+    return defineView(table, readBaseFiles(table) + readNewFiles(table, loadCount));
   }
 
   private Answer mergeAnswer(Query query, QueryMerge merge, int loadCount)
