@@ -30,3 +30,29 @@ cluster had thus run all the traffic once before, which favors it.
 - The longest wait at 40 an hour is [bug 1420](bugs/bug-1420-stalled-repartition.md).
 - `dense-40` misses its 360 s. A run on 8 cores, of 48 arrivals from queries that the changes were tuned on, had suggested 261 s.
 - No worker was degraded during the load or the 240 queries, so [bug 1140](bugs/bug-1140-healthy-workers-degraded-on-a-saturated-host.md) did not recur.
+
+## After the fixes of bugs 1281, 1282 and 1420
+
+Data seed 62 and traffic seed 62, on another machine of the same kind, so these rows do not isolate any change's gain. One run each, in this order.
+
+| Commit | Profile, queries an hour | Arrivals | Median | 95th percentile (projected) | Longest | Answers |
+|---|---|---|---|---|---|---|
+| fd65e904 | `dense-40`, 40; a fault test used 10 cores during the warmup and the first 40 s or so | 120 | 2.68 s | 15.30 s (765 s) | 22.9 s | Verified; see below |
+| fd65e904 | The same, undisturbed, with `replica_reads` disabled | 120 | 1.28 s | 7.86 s (393 s) | 16.7 s | Verified |
+| fd65e904 | The same with it enabled, beside 240 idle workers | 120 | 1.52 s | 7.94 s (397 s) | 11.3 s | **Not verified** |
+| fd65e904 | `siltmark-240`, 40 | 400 | 0.81 s | 3.22 s (26 s) | 6.2 s | **Not verified** |
+| fd65e904 | `siltmark-240`, 200 | 120 | 1.10 s | 5.41 s (43 s) | 8.0 s | Verified |
+| fd65e904 | `siltmark-240`, 40, cache off | 120 | 1.87 s | 4.70 s (38 s) | 5.4 s | Verified |
+| e59e39a3 | `siltmark-240`, 40, on the same cluster after a restart | 400 | 0.68 s | 2.68 s (21 s) | 5.2 s | Verified |
+
+- The drivers were suspended before their verification, to keep the machine quiet. Two were killed meanwhile, one for lack of memory. That also cost the run of the random layout.
+- The 200-an-hour and cache-off runs had no warmup passes of their own. They followed the 400 arrivals on the same processes.
+- The first `dense-40` run stayed slower than the others after the disturbance had ended. It was the coldest; no other cause was looked for.
+- [Equal scans](replica-shares.md) made the workers equally busy, and shortened no percentile of `dense-40`; its median is 19% higher. Workers on one host
+  share their cores, so the gain can show only on separate machines, where it is unmeasured.
+- No wait resembled bug 1420's 28 s in 920 queries with the cache on. It had occurred once in 240.
+
+**A false alarm.** The first row's check reported 3,801 baskets for one answer of h11, in place of 3,711. The query history showed that it began after a load had
+committed its baskets and before it had committed their sales, and DuckDB gives 3,801 for that snapshot. The reference had assumed that baskets
+without sales change no answer, which is false for an anti join. It now accepts that snapshot while the load runs. With that answer counted as an
+infinite wait, the row's 95th percentile was 17.22 s.
