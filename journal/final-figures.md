@@ -18,8 +18,10 @@ Each comparison had a machine of its own and a seed that no tuning had used (61,
 - The random layout's q02, q05 and q08 sent different bytes in the second run (q05: 836 MB against 1,274), so their plans depend on the measured rates.
 - On `real-node-2`, time fell by 13% and CPU time by 35%. The queries read 51 GB where an earlier build read 55 GB, and the disks need 82% of the total time for that,
   so a further gain needs fewer bytes. q10 is 7% and 0.11 s slower than in the release.
+- On `siltmark-240` the keyed speedup is 2.02 with the cache on, which is within the noise of the target. The ratio of `2cd86d88` was 1.85, on another seed and machine.
+  With the cache off it is 1.38, against 1.30 then. The release's q09 took 2.8 to 6.1 s with the cache on, and its random q02 13 to 24 s.
 
 ## Not measured
 
-TPC-H and TPC-DS, the single operators, the forced strategies and the three failures of the design, the random layout on `real-node-2`, and any workload
+TPC-H and TPC-DS, the single operators, the forced strategies and the three failures of the design, the random layout on `real-node-2` and without the cache on `siltmark-240`, and any workload
 but the 12 joins beside the release. There was no machine time left for them.
