@@ -229,6 +229,8 @@ clients shared tables whose rows name their load. The checker reported all 13 er
 | 8a977bad (its fix) and ca5957ad | 4 to 6 | 42,542 | 94 | none |
 | 426916dc | 7, 8 | 29,689 | 64 | none |
 
+A last schedule at e59e39a3, with seed 1799532951, had 17,495 requests under 43 node faults and no violation. It is not in the totals below.
+
 No row was lost, repeated or stale in 9,004 commits and 14,428 answers, and no revoked grant was honored.
 
 - **Traffic:** labeled loads, `UPDATE`, `DELETE`, `MERGE`, `FOR SYSTEM_TIME`, `WITH RECURSIVE`, 1,056 changes of a type, a distribution or `NOT NULL`, 484 exports, 423 restores (most with `--table`'s
