@@ -44,8 +44,9 @@ Data seed 62 and traffic seed 62, on another machine of the same kind, so these 
 | fd65e904 | `siltmark-240`, 200 | 120 | 1.10 s | 5.41 s (43 s) | 8.0 s | Verified |
 | fd65e904 | `siltmark-240`, 40, cache off | 120 | 1.87 s | 4.70 s (38 s) | 5.4 s | Verified |
 | e59e39a3 | `siltmark-240`, 40, on the same cluster after a restart | 400 | 0.68 s | 2.68 s (21 s) | 5.2 s | Verified |
+| e59e39a3 | `siltmark-240`, 40, random layout | 120 | 1.45 s | 3.99 s (32 s) | 6.4 s | Verified |
 
-- The drivers were suspended before their verification, to keep the machine quiet. Two were killed meanwhile, one for lack of memory. That also cost the run of the random layout.
+- The drivers were suspended before their verification, to keep the machine quiet. Two were killed meanwhile, one for lack of memory.
 - The 200-an-hour and cache-off runs had no warmup passes of their own. They followed the 400 arrivals on the same processes.
 - The first `dense-40` run stayed slower than the others after the disturbance had ended. It was the coldest; no other cause was looked for.
 - [Equal scans](replica-shares.md) made the workers equally busy, and shortened no percentile of `dense-40`; its median is 19% higher. Workers on one host
