@@ -61,6 +61,11 @@ RESET trivet.load_label;
 \set name changed_in_snapshot
 \ir changes.sql
 
+-- Since format 6. The retention is the longest one, ten years.
+ALTER SYSTEM SET trivet.retention = '3650d';
+\set name objects_in_snapshot
+\ir objects.sql
+
 -- The catalog takes a snapshot after 512 entries. Later statements are only in its log.
 SELECT 'CREATE OR REPLACE VIEW filler AS SELECT 1' FROM generate_series(1, 512) \gexec
 DROP VIEW filler;
@@ -88,6 +93,11 @@ CREATE USER writer PASSWORD 'writer-password';
 -- Since format 4.
 \set name changed_in_log
 \ir changes.sql
+
+-- Since format 6.
+\set name objects_in_log
+\ir objects.sql
+CALL trivet.backup(:'backup_directory');
 
 -- Since format 2. The cluster stops before the split is complete.
 CALL trivet.split_buckets();

@@ -41,7 +41,8 @@ class StoredClusterTest extends ClusterFixture {
   private static final int LOG_HEADER_BYTES = 8;
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-1", "format-2", "format-2-views", "format-4", "format-5"})
+  @ValueSource(
+      strings = {"format-1", "format-2", "format-2-views", "format-4", "format-5", "format-6"})
   void opensWithItsRowsViewsUsersAndLabels(String name) throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve(name), directory);
     startCluster(OPTIONS);
@@ -88,7 +89,7 @@ class StoredClusterTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-4", "format-5"})
+  @ValueSource(strings = {"format-4", "format-5", "format-6"})
   void opensWithItsChangedRowsColumnsAndViews(String clusterName) throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve(clusterName), directory);
     startCluster(OPTIONS);
@@ -104,6 +105,46 @@ class StoredClusterTest extends ClusterFixture {
         assertThat(queryRows(connection, totals)).containsExactly("99|5000|7");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"objects_in_snapshot", "objects_in_log"})
+  void opensWithItsRetainedRowsAndObjects(String schemaName) throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-6"), directory);
+    startCluster(OPTIONS);
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, "SET search_path = " + schemaName);
+      assertThat(countPastRows(connection, "orders", "before_deletion")).isEqualTo(101);
+      assertThat(countPastRows(connection, "truncated", "before_truncation")).isEqualTo(7);
+      Jdbc.execute(connection, "UNDROP TABLE obsolete");
+      Jdbc.execute(connection, "SET trivet.load_label = '%s_obsolete'".formatted(schemaName));
+      Jdbc.execute(connection, "INSERT INTO obsolete VALUES (6); RESET trivet.load_label");
+      assertThat(queryRows(connection, "SELECT count(*), sum(i) FROM obsolete"))
+          .containsExactly("6|21");
+      assertThat(
+              countRows(
+                  connection,
+                  "(SELECT 1 WHERE has_table_privilege('%s', 'obsolete', 'SELECT')) p"
+                      .formatted(schemaName)))
+          .isOne();
+    }
+    assertStoredObjects(schemaName);
+  }
+
+  @Test
+  void restoresItsBackup() throws IOException, SQLException {
+    Path backupDirectory = directory.resolve("backup");
+    copyDirectory(STORED_CLUSTERS.resolve("format-6/backup"), backupDirectory);
+    startCluster(1, 3);
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, "CALL trivet.restore('%s')".formatted(backupDirectory));
+      assertStoredRows(connection);
+      assertThat(queryRows(connection, "SELECT count(*), sum(id), sum(extra) FROM changed_in_log"))
+          .containsExactly("100|6000|7");
+      assertThat(queryRows(connection, "TABLE changed_in_log_reader")).containsExactly("2|3600");
+    }
+    assertStoredObjects("objects_in_snapshot");
+    assertStoredObjects("objects_in_log");
   }
 
   @Test
@@ -208,8 +249,45 @@ class StoredClusterTest extends ClusterFixture {
             "-246913578024691357802469.1356|größe 2|2020-02-29 01:00:00.000001|2 mons 4 days 00:00:06");
   }
 
+  /** Checks what {@code objects.sql} has left in one schema, apart from retained rows. */
+  private void assertStoredObjects(String name) throws SQLException {
+    String totals = "SELECT * FROM totals ORDER BY status";
+    try (Connection user = connectAs(name, name);
+        Connection owner = cluster.connect()) {
+      assertThat(queryRows(user, "SHOW statement_timeout")).containsExactly("7min");
+      assertThat(queryRows(user, totals)).containsExactly("open|91|4995.00", "paid|1|1000.00");
+      SqlClient.assertFailure(() -> Jdbc.execute(user, "DELETE FROM orders"), "42501");
+      Jdbc.execute(user, "INSERT INTO orders (id, amount) VALUES (103, 5)");
+
+      Jdbc.execute(owner, "SET trivet.result_cache = on; SET search_path = " + name);
+      assertThat(queryRows(owner, "SELECT obj_description('orders'::regclass, 'pg_class')"))
+          .containsExactly("One row for each order");
+      Jdbc.execute(owner, "SET trivet.load_label = '%s'".formatted(name));
+      Jdbc.execute(
+          owner,
+          "INSERT INTO orders (id, amount, due, token)"
+              + " VALUES (101, NULL, '12:30', '00000000-0000-0000-0000-000000000101')");
+      Jdbc.execute(owner, "RESET trivet.load_label; REFRESH MATERIALIZED VIEW totals");
+      assertThat(queryRows(user, totals)).containsExactly("open|92|5000.00", "paid|1|1000.00");
+      assertThat(queryRows(user, "SELECT * FROM orders WHERE id = 101"))
+          .containsExactly("101|null|open|12:30:00|00000000-0000-0000-0000-000000000101");
+      assertThat(countRows(owner, "truncated")).isZero();
+    }
+  }
+
+  /** {@code timeTableName} has the time at which to read {@code tableName}. */
+  private static int countPastRows(Connection connection, String tableName, String timeTableName)
+      throws SQLException {
+    String time = Jdbc.queryStrings(connection, "TABLE " + timeTableName).getFirst();
+    return countRows(connection, "%s FOR SYSTEM_TIME AS OF '%s'".formatted(tableName, time));
+  }
+
   private Connection connectAs(String userName) throws SQLException {
-    String parameters = "?user=%1$s&password=%1$s-password".formatted(userName);
+    return connectAs(userName, userName + "-password");
+  }
+
+  private Connection connectAs(String userName, String password) throws SQLException {
+    String parameters = "?user=%s&password=%s".formatted(userName, password);
     return DriverManager.getConnection(cluster.getJdbcUrl().replaceAll("\\?.*", parameters));
   }
 
