@@ -14,7 +14,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
  */
 public final class StoredFormat {
   /** Increase it with any change to a record that an entry or a snapshot contains. */
-  private static final int VERSION = 6;
+  private static final int VERSION = 7;
 
   /** Later versions only add changes, and components that may be absent. */
   private static final int OLDEST_VERSION = 1;
