@@ -2,12 +2,16 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -143,12 +147,13 @@ final class ObjectEditor implements CatalogObjects {
   }
 
   private void requireDependencies(View view) {
+    Set<Long> readerIds = collectReaders(getDefinedRelation(view)).keySet();
     for (String name : view.dependencies()) {
       StoredRelation input =
           view.findDependencyId(name)
               .flatMap(this::findRelation)
               .orElseThrow(() -> createDependencyError(RelationKeys.getName(name)));
-      if (dependsOn(input, view.id())) {
+      if (readerIds.contains(input.id())) {
         throw new TrivetException(
             SqlState.INVALID_TABLE_DEFINITION,
             "view \"%s\" would depend on itself".formatted(view.name()));
@@ -167,21 +172,22 @@ final class ObjectEditor implements CatalogObjects {
   }
 
   void dropRelation(StoredRelation relation, boolean cascade) {
-    for (View view : findDependents(relation.id())) {
-      if (!cascade) {
-        throw new TrivetException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop \"%s\" because %s \"%s\" depends on it"
-                .formatted(
-                    relation.name(), getDefinedRelation(view).getKind().getKeyword(), view.name()));
+    List<View> dependents = findDependents(relation.id());
+    if (!cascade && !dependents.isEmpty()) {
+      View view = dependents.getFirst();
+      throw new TrivetException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop \"%s\" because %s \"%s\" depends on it"
+              .formatted(
+                  relation.name(), getDefinedRelation(view).getKind().getKeyword(), view.name()));
+    }
+    for (StoredRelation dropped : collectReaders(relation).values()) {
+      if (dropped instanceof Table view && view.materialization() != null) {
+        listStateTables(view.getLastRefresh()).forEach(table -> dropRelation(table, false));
       }
-      findRelation(view.id()).ifPresent(dependent -> dropRelation(dependent, true));
+      tables.remove(dropped.getKey());
+      views.remove(dropped.getKey());
     }
-    if (relation instanceof Table view && view.materialization() != null) {
-      listStateTables(view.getLastRefresh()).forEach(table -> dropRelation(table, false));
-    }
-    tables.remove(relation.getKey());
-    views.remove(relation.getKey());
   }
 
   void dropUser(String name) {
@@ -281,12 +287,17 @@ final class ObjectEditor implements CatalogObjects {
             SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
   }
 
-  private boolean dependsOn(StoredRelation reader, long sourceId) {
-    return reader.id() == sourceId
-        || reader.findQuery().stream()
-            .flatMap(query -> query.dependencyIds().stream())
-            .flatMap(id -> findRelation(id).stream())
-            .anyMatch(input -> dependsOn(input, sourceId));
+  /** Returns, by id, {@code source} and the views that read it directly or indirectly. */
+  private Map<Long, StoredRelation> collectReaders(StoredRelation source) {
+    Map<Long, StoredRelation> readers = new LinkedHashMap<>();
+    Deque<StoredRelation> pending = new ArrayDeque<>(List.of(source));
+    while (!pending.isEmpty()) {
+      StoredRelation relation = pending.remove();
+      if (readers.putIfAbsent(relation.id(), relation) == null) {
+        findDependents(relation.id()).forEach(query -> pending.add(getDefinedRelation(query)));
+      }
+    }
+    return readers;
   }
 
   private void addRelation(StoredRelation relation) {
