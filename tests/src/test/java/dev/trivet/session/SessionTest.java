@@ -249,6 +249,15 @@ class SessionTest extends SqlClientTestBase {
     try (Statement statement = client.connection().createStatement()) {
       statement.execute("CREATE TABLE unindexed (id int); CREATE INDEX ON unindexed (id)");
       assertThat(statement.getWarnings().getMessage()).contains("no index was created");
+      for (String clauses :
+          List.of(
+              "CONCURRENTLY IF NOT EXISTS i ON ONLY unindexed USING btree (id)",
+              "CONCURRENTLY ON unindexed (id int4_ops DESC NULLS LAST, (id + 1)) INCLUDE (id)",
+              "ON unindexed (id) NULLS DISTINCT WITH (fillfactor = 70, deduplicate_items = off)",
+              "ON unindexed (id NULLS FIRST) TABLESPACE pg_default WHERE id > 0")) {
+        statement.execute("CREATE INDEX " + clauses);
+        assertThat(statement.getWarnings().getMessage()).contains("no index was created");
+      }
     }
   }
 }

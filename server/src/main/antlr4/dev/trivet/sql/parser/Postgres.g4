@@ -29,8 +29,10 @@ statement
     (cascade='cascade' | 'restrict')?                                             #dropSchema
   | 'alter' ('materialized'? kind='view' | 'table') ifExists? 'only'? qualifiedName
     'set' 'schema' identifier                                                     #moveRelation
-  | 'create' 'index' ifNotExists? identifier? 'on' qualifiedName
-    '(' orderItem (',' orderItem)* ')'                                            #createIndex
+  | 'create' 'index' 'concurrently'? ifNotExists? identifier? 'on' 'only'? qualifiedName
+    ('using' identifier)? '(' indexItem (',' indexItem)* ')' ('include' nameList)?
+    ('nulls' 'not'? 'distinct')? ('with' indexOptions)? ('tablespace' identifier)?
+    ('where' expression)?                                                         #createIndex
   | 'alter' 'table' ifExists? 'only'? qualifiedName
     (renaming | alteration (',' alteration)*)                                     #alterTable
   | 'alter' 'view' ifExists? qualifiedName 'rename' 'to' identifier               #renameView
@@ -127,6 +129,11 @@ ifNotExists: 'if' 'not' 'exists';
 columnDefinition: identifier typeName (('constraint' identifier)? columnOption | columnKey | collation)*;
 columnOption: not='not'? 'null' | 'default' expression;
 tableElement: columnDefinition | tableKey | 'like' qualifiedName likeOption*;
+indexItem
+  : expression (operatorClass=qualifiedName indexOptions?)? ('asc' | 'desc')?
+    ('nulls' ('first' | 'last'))?
+  ;
+indexOptions: '(' label ('=' optionValue)? (',' label ('=' optionValue)?)* ')';
 likeOption: (including='including' | 'excluding') label;
 columnKey: ('constraint' identifier)? (isPrimary='primary' 'key' | 'unique' | reference) keyOption*;
 
@@ -431,6 +438,7 @@ unreservedKeyword
   | 'do' | 'matched' | 'merge' | 'nothing'
   | 'action' | 'deferred' | 'enforced' | 'immediate' | 'initially' | 'key' | 'match' | 'simple'
   | 'type' | 'valid'
+  | 'include' | 'tablespace'
   ;
 
 // Valid as the name of a column, but not of a function or a type.
