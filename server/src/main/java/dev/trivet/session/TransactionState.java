@@ -221,6 +221,10 @@ public final class TransactionState {
         labelGuard.commitTransaction(getTransaction());
       }
     } catch (RuntimeException error) {
+      if (error instanceof TrivetException failure
+          && failure.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        temporarySchema.recordUnknownOutcome();
+      }
       rollback();
       throw error;
     }

@@ -6,6 +6,8 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Schema;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFault;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.SQLException;
 import java.util.List;
@@ -81,9 +83,42 @@ class TemporaryTableFaultTest extends LoadFixture {
       cluster.waitUntilReady();
       client.assertError("DROP TABLE t", "55000", "DISCARD TEMP");
       client.assertError("TABLE t", "55000");
+      client.execute("BEGIN; DISCARD TEMP; ROLLBACK");
+      client.assertError("DELETE FROM t", "55000");
+      client.assertError("BEGIN; SAVEPOINT s; DISCARD TEMP; ROLLBACK TO s", "0A000");
+      client.execute("ROLLBACK");
+      client.assertError("DELETE FROM t", "55000");
       client.execute("DISCARD TEMP");
       client.execute(CREATE_RELATIONS);
       client.assertRows("TABLE v", "100|5050");
+    }
+  }
+
+  @Test
+  void sessionWhoseFirstTableHadAnUnknownOutcomeDoesNotReachPermanentOnes() throws SQLException {
+    startLoadedCluster(3);
+    String leaderId = cluster.waitForLeader();
+    String isolatedId = getFollowerIds().getFirst();
+    Disk disk = cluster.getNode(getFollowerIds().getLast()).getDisks().getFirst();
+    try (SqlClient client = new SqlClient(cluster.connect(isolatedId))) {
+      // The commit applies, but neither a worker nor all coordinators can confirm it.
+      List<String> workerIds = List.of("worker-0", "worker-1");
+      workerIds.forEach(cluster::killNode);
+      disk.setFault(DiskFault.STALLED);
+      try {
+        client.assertError("CREATE TEMP TABLE t (id int)", "08007");
+      } finally {
+        disk.setFault(DiskFault.NONE);
+      }
+      workerIds.forEach(cluster::startNode);
+      waitForTemporarySchemas(leaderId, 1);
+      cluster.partitionNodes(Set.of(isolatedId));
+      waitForTemporarySchemas(leaderId, 0);
+      cluster.healNetwork();
+      waitForTemporarySchemas(isolatedId, 0);
+      cluster.waitUntilReady();
+
+      client.assertError("DELETE FROM t", "55000", "DISCARD TEMP");
     }
   }
 

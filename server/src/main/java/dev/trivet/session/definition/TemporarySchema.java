@@ -26,6 +26,9 @@ public final class TemporarySchema implements AutoCloseable {
 
   private boolean mayExist;
   private boolean isUsedByTransaction;
+  private boolean isDropAcceptedByTransaction;
+
+  /** Whether a commit, also one with an unknown outcome, has created the schema. */
   private boolean isCommitted;
 
   public TemporarySchema(TemporarySchemas registry) {
@@ -42,10 +45,10 @@ public final class TemporarySchema implements AutoCloseable {
    * tables.
    */
   public void checkNotDropped(CatalogState state) {
-    if (isCommitted && !existsIn(state)) {
+    if (isCommitted && !isDropAcceptedByTransaction && !existsIn(state)) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "this session's temporary tables were dropped while its coordinator was unreachable: run DISCARD TEMP, or connect again");
+          "this session's temporary tables were dropped while its coordinator was unreachable, or the commit that created them had an unknown outcome: run DISCARD TEMP, or connect again");
     }
   }
 
@@ -55,7 +58,11 @@ public final class TemporarySchema implements AutoCloseable {
       return;
     }
     CatalogState state = context.getSnapshot().getState();
-    isCommitted &= existsIn(state);
+    if (isCommitted && !existsIn(state)) {
+      // As after any write, no ROLLBACK TO SAVEPOINT can follow.
+      Transaction _ = beginWrite.get();
+      isDropAcceptedByTransaction = true;
+    }
     List<StoredRelation> relations = state.listRelations(schema.id());
     if (!relations.isEmpty()) {
       new RelationChanges(context, beginWrite.get()).dropRelations(relations, true);
@@ -89,9 +96,17 @@ public final class TemporarySchema implements AutoCloseable {
     }
   }
 
+  /** Must precede {@link #endTransaction} if the transaction may or may not have committed. */
+  public void recordUnknownOutcome() {
+    isCommitted |= isUsedByTransaction;
+  }
+
   public void endTransaction(boolean committed) {
-    isCommitted |= committed && isUsedByTransaction;
+    if (committed) {
+      isCommitted = isUsedByTransaction || (isCommitted && !isDropAcceptedByTransaction);
+    }
     isUsedByTransaction = false;
+    isDropAcceptedByTransaction = false;
   }
 
   @Override
