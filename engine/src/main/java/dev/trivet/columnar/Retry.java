@@ -20,6 +20,8 @@ public enum Retry {
   WITH_DEMANDED_PART,
   /** The statement is bound with guards, so that it evaluates no row that its result omits. */
   WITH_GUARDS,
+  /** Like {@link #WITH_GUARDS}, after any error that a row which a view hides may have caused. */
+  WITH_VIEW_BARRIERS,
   /** A load uses the failed replica again, or else its client is told to repeat the load. */
   ON_SAME_REPLICA;
 
@@ -38,6 +40,7 @@ public enum Retry {
               || detail instanceof ErrorDetail.UnavailableSection;
       case WITH_DEMANDED_PART -> detail instanceof ErrorDetail.PlanDemand;
       case WITH_GUARDS -> state == SqlState.CARDINALITY_VIOLATION || state.isDataError();
+      case WITH_VIEW_BARRIERS -> state.isLimitError() || state == SqlState.FEATURE_NOT_SUPPORTED;
       // The last state is that of a load whose staged rows the worker was told to discard.
       case ON_SAME_REPLICA ->
           isConnectionLoss(state)

@@ -38,7 +38,7 @@ public final class AccessControl {
   private final States states;
   private final User sessionUser;
   private final User role;
-  private final Consumer<Precondition> commitChecks;
+  private final CommitChecks commitChecks;
   private final StateRights visible;
   private final StateRights base;
   private final StateRights latest;
@@ -50,6 +50,10 @@ public final class AccessControl {
    */
   public AccessControl(
       States states, User sessionUser, User role, Consumer<Precondition> commitChecks) {
+    this(states, sessionUser, role, new CommitChecks(states.latest, commitChecks));
+  }
+
+  private AccessControl(States states, User sessionUser, User role, CommitChecks commitChecks) {
     this.states = states;
     this.sessionUser = sessionUser;
     this.role = role;
@@ -100,6 +104,11 @@ public final class AccessControl {
         && (privilege == Privilege.OWN || !isOtherSessionObject(object))
         && evaluateRule(
             roleId, object, (rights, version) -> rights.hasPrivilege(version, privilege));
+  }
+
+  /** Returns whether the role has the privilege without the changes of its own transaction. */
+  public boolean hasCommittedPrivilege(CatalogObject object, Privilege privilege) {
+    return latest.getRights(role.id()).hasPrivilege(latest.findVersion(object), privilege);
   }
 
   /** Returns this session's temporary schema, if it exists. */
@@ -166,14 +175,18 @@ public final class AccessControl {
   }
 
   /**
-   * Throws if the role lacks {@code privilege}. One that allows a change must last to the commit.
+   * Throws if the role lacks {@code privilege}. If the statement writes, each of its privileges
+   * must last to the commit.
    */
   public void checkPrivilege(CatalogObject object, Privilege privilege) {
     if (!hasPrivilege(object, privilege)) {
       throw createDenial(object, privilege);
     }
-    if (privilege.changesData() || object instanceof User) {
+    if (privilege.changesData() || privilege == Privilege.TEMPORARY || object instanceof User) {
       requireUntilCommit(object, privilege);
+    } else {
+      commitChecks.requireIfWriting(
+          new Precondition.RetainedPrivilege(role.id(), object.id(), privilege));
     }
   }
 
@@ -187,6 +200,8 @@ public final class AccessControl {
             && !hasPrivilege(latest.findVersion(view).getOwnerId(), relation, Privilege.SELECT))) {
       throw createDenial(relation, Privilege.SELECT);
     }
+    commitChecks.requireIfWriting(
+        new Precondition.RetainedPrivilege(view.getOwnerId(), relation.id(), Privilege.SELECT));
   }
 
   /** The owner of a schema may drop its relations too. */
@@ -256,10 +271,22 @@ public final class AccessControl {
     }
   }
 
+  /**
+   * Throws if a READ ONLY user would change roles with the rights of SET ROLE, which could give it
+   * a login that writes.
+   */
+  public void checkRoleChange(String command) {
+    if (role.id() != sessionUser.id()
+        && isReadOnly(sessionUser)
+        && !hasPrivilege(sessionUser.id(), states.visible.database(), Privilege.ADMIN)) {
+      checkWritable(command);
+    }
+  }
+
   /** Fails the commit if the session's user loses its membership in the current role. */
   public void requireRoleUntilCommit() {
     if (role.id() != sessionUser.id()) {
-      addCommitCheck(
+      commitChecks.requireForWrite(
           new Precondition.RetainedPrivilege(sessionUser.id(), role.id(), Privilege.MEMBER));
     }
   }
@@ -284,14 +311,8 @@ public final class AccessControl {
   }
 
   private void requireUntilCommit(CatalogObject object, Privilege privilege) {
-    addCommitCheck(new Precondition.RetainedPrivilege(role.id(), object.id(), privilege));
-  }
-
-  /** A privilege that only the transaction's own changes give cannot be revoked by another. */
-  private void addCommitCheck(Precondition.RetainedPrivilege precondition) {
-    if (precondition.holdsIn(states.latest)) {
-      commitChecks.accept(precondition);
-    }
+    commitChecks.requireForWrite(
+        new Precondition.RetainedPrivilege(role.id(), object.id(), privilege));
   }
 
   private static TrivetException createDenial(CatalogObject object, Privilege privilege) {

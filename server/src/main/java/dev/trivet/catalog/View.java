@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param visibleColumnCounts for each of {@code dependencies} that has gained columns since this
  *     view was defined, the number that it had then. The query sees only those, so its names and
  *     {@code *} keep their meaning.
+ * @param systemVersion the catalog format whose system tables and columns the query sees
  */
 public record View(
     long id,
@@ -32,14 +33,26 @@ public record View(
     List<String> dependencies,
     List<Long> dependencyIds,
     @Nullable String timeZone,
-    Map<String, Integer> visibleColumnCounts)
+    Map<String, Integer> visibleColumnCounts,
+    int systemVersion)
     implements StoredRelation {
+  public static final int CURRENT_SYSTEM_VERSION = 7;
+
+  public static final int LAST_FORMAT_WITHOUT_IDS = 5;
+
+  /** Format 5 or 6: a view that format 6 has replaced keeps its derived id. */
+  public static final int AMBIGUOUS_SYSTEM_VERSION = -1;
+
+  private static final int LAST_FORMAT_WITHOUT_ZONE = 2;
+
   public View {
     // Stored formats 1 and 2 lack this component, and those before 6 the other three.
     visibleColumnCounts = Objects.requireNonNullElse(visibleColumnCounts, Map.of());
     id = ObjectIds.deriveId(id, ObjectKind.VIEW, name);
     properties = Objects.requireNonNullElse(properties, ObjectProperties.LEGACY);
     dependencyIds = Objects.requireNonNullElse(dependencyIds, List.of());
+    // Stored formats before 7 lack this component.
+    systemVersion = systemVersion != 0 ? systemVersion : inferFormat(id, dependencies, timeZone);
   }
 
   /** Creates a view as catalog format 1 stored it. */
@@ -53,7 +66,8 @@ public record View(
         dependencies,
         List.of(),
         null,
-        Map.of());
+        Map.of(),
+        LAST_FORMAT_WITHOUT_ZONE);
   }
 
   @Override
@@ -82,7 +96,8 @@ public record View(
         dependencies,
         dependencyIds,
         timeZone,
-        visibleColumnCounts);
+        visibleColumnCounts,
+        systemVersion);
   }
 
   /**
@@ -139,7 +154,8 @@ public record View(
         dependencies,
         dependencyIds,
         timeZone,
-        visibleColumnCounts);
+        visibleColumnCounts,
+        systemVersion);
   }
 
   /** Returns this view with {@code mapper} applied to its own id and those of its dependencies. */
@@ -153,7 +169,27 @@ public record View(
         dependencies,
         dependencyIds.stream().map(mapper).toList(),
         timeZone,
-        visibleColumnCounts);
+        visibleColumnCounts,
+        systemVersion);
+  }
+
+  /** Returns this text as a new view would read it, with all columns of its relations. */
+  public View unpinColumns() {
+    return withDependencies(dependencyIds, Map.of()).withSystemVersion(CURRENT_SYSTEM_VERSION);
+  }
+
+  public View withSystemVersion(int newVersion) {
+    return new View(
+        id,
+        name,
+        properties,
+        sql,
+        columnNames,
+        dependencies,
+        dependencyIds,
+        timeZone,
+        visibleColumnCounts,
+        newVersion);
   }
 
   View withName(String newName) {
@@ -166,7 +202,8 @@ public record View(
         dependencies,
         dependencyIds,
         timeZone,
-        visibleColumnCounts);
+        visibleColumnCounts,
+        systemVersion);
   }
 
   /** A view of a format before 6 lacks them, and its {@code dependencies} are the current names. */
@@ -200,6 +237,20 @@ public record View(
   }
 
   private View withDependencies(List<Long> ids, Map<String, Integer> counts) {
-    return new View(id, name, properties, sql, columnNames, dependencies, ids, timeZone, counts);
+    return new View(
+        id, name, properties, sql, columnNames, dependencies, ids, timeZone, counts, systemVersion);
+  }
+
+  private static int inferFormat(long id, List<String> dependencies, @Nullable String timeZone) {
+    if (timeZone == null) {
+      return LAST_FORMAT_WITHOUT_ZONE;
+    }
+    if (dependencies.isEmpty()) {
+      // Only derived ids are negative.
+      return id < 0 ? AMBIGUOUS_SYSTEM_VERSION : LAST_FORMAT_WITHOUT_IDS + 1;
+    }
+    return dependencies.stream().anyMatch(key -> RelationKeys.findQualifier(key).isPresent())
+        ? LAST_FORMAT_WITHOUT_IDS + 1
+        : LAST_FORMAT_WITHOUT_IDS;
   }
 }

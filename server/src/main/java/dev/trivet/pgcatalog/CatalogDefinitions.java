@@ -1,5 +1,6 @@
 package dev.trivet.pgcatalog;
 
+import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,9 +12,10 @@ import java.util.Properties;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The content of {@code tables.properties} and {@code functions.properties}. */
+/** The content of this package's properties files. */
 final class CatalogDefinitions {
   /** One column of a system table. A null {@code defaultText} stands for NULL. */
   record ColumnDefinition(String name, DataType type, @Nullable String defaultText) {}
@@ -23,7 +25,22 @@ final class CatalogDefinitions {
 
   private static final Properties FUNCTIONS = readProperties("functions.properties");
 
+  private static final Properties ADDED_COLUMNS = readProperties("added-columns.properties");
+
   private CatalogDefinitions() {}
+
+  /** Returns the columns that {@code qualifiedName} had in catalog format {@code systemVersion}. */
+  static List<String> listColumnNames(String qualifiedName, int systemVersion) {
+    List<String> addedNames =
+        IntStream.rangeClosed(systemVersion + 1, View.CURRENT_SYSTEM_VERSION)
+            .mapToObj(version -> ADDED_COLUMNS.getProperty(version + "." + qualifiedName, ""))
+            .flatMap(Pattern.compile(", ")::splitAsStream)
+            .toList();
+    return TABLES.getOrDefault(qualifiedName, List.of()).stream()
+        .map(ColumnDefinition::name)
+        .filter(name -> !addedNames.contains(name) && !addedNames.contains("*"))
+        .toList();
+  }
 
   static Optional<String> findFunctionBody(String name, int argumentCount) {
     return Optional.ofNullable(FUNCTIONS.getProperty(name + "/" + argumentCount));

@@ -39,6 +39,11 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
         .map(columns -> createTable(columns, () -> getRows(schema, name)));
   }
 
+  @Override
+  public List<String> listColumnNames(String schema, String name, int systemVersion) {
+    return CatalogDefinitions.listColumnNames(schema + "." + name, systemVersion);
+  }
+
   /** Returns {@code rows} with the columns and types of {@code system.query_history}. */
   public static VirtualTable createHistoryTable(Supplier<Stream<CatalogRow>> rows) {
     return createTable(Objects.requireNonNull(CatalogDefinitions.TABLES.get(HISTORY_TABLE)), rows);

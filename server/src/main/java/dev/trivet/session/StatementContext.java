@@ -3,6 +3,7 @@ package dev.trivet.session;
 import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.SystemSetting;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
@@ -235,6 +236,11 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   public SearchPath getSearchPath() {
     session.temporarySchema().checkNotDropped(getSnapshot().getState());
     return SearchPath.parse(session.settings().getValue(SettingDefinitions.SEARCH_PATH));
+  }
+
+  @Override
+  public void recordLookup(NameLookup lookup) {
+    session.transaction().findTransaction().ifPresent(open -> open.recordLookup(lookup));
   }
 
   @Override

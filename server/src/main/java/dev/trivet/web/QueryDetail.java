@@ -31,9 +31,9 @@ record QueryDetail(
     List<List<Integer>> segmentInputs,
     Map<QueryProgress.Phase, Double> phaseSeconds,
     List<ResourceUsage> usages) {
-  static QueryDetail of(QueryRecord query) {
+  static QueryDetail of(QueryRecord query, boolean isSuperuser) {
     QueryProgress progress = query.getProgress();
-    Optional<QueryProgress.Profile> profile = progress.getProfile();
+    Optional<QueryProgress.Profile> profile = progress.getVisibleProfile(isSuperuser);
     QueryStatistics statistics = profile.map(QueryProgress.Profile::statistics).orElse(null);
     OptimizedPlan plan = profile.map(QueryProgress.Profile::plan).orElse(null);
     return new QueryDetail(

@@ -70,7 +70,7 @@ final class Router implements HttpHandler {
             request ->
                 queries
                     .findLocalQuery(request.requester(), request.queryId())
-                    .map(QueryDetail::of)
+                    .map(query -> QueryDetail.of(query, request.requester().superuser()))
                     .orElse(null));
   }
 

@@ -30,6 +30,7 @@ public final class QueryProgress {
   private volatile Phase phase = Phase.PLANNING;
   private volatile @Nullable Profile profile;
   private volatile long planBytes;
+  private volatile boolean isConfidential;
   private volatile double doneFraction;
   private volatile CompletableFuture<?> lastUpdate = CompletableFuture.completedFuture(null);
 
@@ -37,8 +38,23 @@ public final class QueryProgress {
     return phase;
   }
 
+  /** Returns nothing for a confidential query. */
   public Optional<OptimizedPlan> getPlan() {
-    return getProfile().map(Profile::plan);
+    return getVisibleProfile(false).map(Profile::plan);
+  }
+
+  /** Records that the plan and its measurements would reveal rows which a view hides. */
+  public void markConfidential() {
+    isConfidential = true;
+  }
+
+  public boolean isConfidential() {
+    return isConfidential;
+  }
+
+  /** Returns the profile, which for a confidential query only a superuser may see. */
+  public Optional<Profile> getVisibleProfile(boolean isSuperuser) {
+    return getProfile().filter(_ -> isSuperuser || !isConfidential);
   }
 
   public Optional<Profile> getProfile() {
@@ -56,7 +72,7 @@ public final class QueryProgress {
 
   /** Returns the part of the plan's work that is done: see {@link ProgressEstimator}. */
   public Optional<Double> getDoneFraction() {
-    return getStatistics().map(_ -> doneFraction);
+    return getStatistics().filter(_ -> !isConfidential).map(_ -> doneFraction);
   }
 
   /** Returns the time in each phase that has begun. PLANNING includes binding. */

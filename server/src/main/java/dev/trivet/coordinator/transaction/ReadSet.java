@@ -3,6 +3,7 @@ package dev.trivet.coordinator.transaction;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.Schema;
@@ -37,6 +38,8 @@ final class ReadSet {
 
   /** The same for the names of the schemas of those relations. */
   private final Map<String, Precondition> firstReadSchemas = new HashMap<>();
+
+  private final ResolvedNames resolvedNames = new ResolvedNames();
 
   private boolean includesConcurrentRows;
   private CatalogState statementState = CatalogState.EMPTY;
@@ -87,10 +90,22 @@ final class ReadSet {
    * of {@code visibleState}, which has this transaction's changes.
    */
   void recordReads(Collection<Long> relationIds, CatalogState visibleState) {
+    // FOR SYSTEM_TIME AS OF also reads dropped tables, which visibleState lacks.
+    relationIds.forEach(id -> firstReadVersions.putIfAbsent(id, statementState.version()));
     for (StoredRelation source : collectSources(relationIds, visibleState)) {
       firstReadVersions.putIfAbsent(source.id(), statementState.version());
-      findCommittedKey(source.id()).ifPresent(this::recordRelation);
+      statementState
+          .findRelation(source.id())
+          .ifPresent(
+              committed -> {
+                recordRelation(committed.getKey());
+                resolvedNames.recordRead(committed, statementState);
+              });
     }
+  }
+
+  void recordLookup(NameLookup lookup) {
+    resolvedNames.recordLookup(lookup, statementState);
   }
 
   boolean readsOnlyCommittedRows(Collection<Long> relationIds, CatalogState visibleState) {
@@ -117,6 +132,7 @@ final class ReadSet {
    * Requires that no other transaction has given {@code name} another meaning since it was read.
    */
   void requireReadRelation(String name) {
+    resolvedNames.checkNotRedirected(name);
     Optional.ofNullable(firstReadRelations.get(name)).ifPresent(preconditions::add);
     findSchema(name)
         .map(schema -> firstReadSchemas.get(schema.name()))
@@ -149,6 +165,7 @@ final class ReadSet {
 
   /** Covers every view that dropping or replacing the relation would drop or change. */
   void requireRelationAndDependents(String name) {
+    resolvedNames.checkNotRedirected(name);
     requireRelation(name);
     Precondition.NoNewDependents dependents = Precondition.NoNewDependents.of(statementState, name);
     if (preconditions.add(dependents)) {

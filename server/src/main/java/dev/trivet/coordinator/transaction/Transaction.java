@@ -5,6 +5,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Precondition;
@@ -105,6 +106,11 @@ public final class Transaction implements AutoCloseable {
     getReadSet().recordReads(relationIds, snapshot.getState());
   }
 
+  /** Records how the current statement has resolved a name. */
+  public void recordLookup(NameLookup lookup) {
+    getReadSet().recordLookup(lookup);
+  }
+
   /** Returns whether this transaction has changed no rows that a query of these relations reads. */
   public boolean readsOnlyCommittedRows(Collection<Long> relationIds, CatalogSnapshot snapshot) {
     return getReadSet().readsOnlyCommittedRows(relationIds, snapshot.getState());
@@ -161,6 +167,7 @@ public final class Transaction implements AutoCloseable {
   Change prepareTableDrop(long tableId, boolean cascade) {
     getReadSet().requireRows(tableId);
     readSet.findCommittedKey(tableId).ifPresent(readSet::requireRelationAndDependents);
+
     return new Change.DropTable(tableId, cascade);
   }
 
@@ -173,7 +180,7 @@ public final class Transaction implements AutoCloseable {
   public void alterTable(long tableId, Change change) {
     getReadSet().requireDefinition(tableId);
     readSet.findCommittedKey(tableId).ifPresent(readSet::requireRelationAndDependents);
-    if (change instanceof Change.DropColumn) {
+    if (change instanceof Change.DropColumn || change instanceof Change.RenameColumn) {
       // This transaction may have copied the column, but not its values in rows committed since.
       readSet.requireRows(tableId);
     }

@@ -34,7 +34,7 @@ public interface DefinitionContext extends SessionContext {
   void sendWarning(SqlState sqlState, String message);
 
   default NameResolver getResolver() {
-    return new NameResolver(getSnapshot(), getAccess(), getVirtualTables(), getSearchPath());
+    return createResolver(getSnapshot());
   }
 
   /**

@@ -40,11 +40,15 @@ public record DropOwnedHandler(Statement.DropOwned drop) implements DefinitionHa
     new RelationChanges(context, transaction).dropObjects(schemas, relations, drop.cascade());
     transaction
         .getObjectChanges()
-        .editObjects(roleIds.stream().map(roleId -> createRevocation(roleId, context)).toList());
+        .editObjects(
+            roleIds.stream()
+                .map(roleId -> createRevocation(roleId, context, transaction))
+                .toList());
   }
 
   /** Membership in a role gives no right to revoke what other owners have granted to it. */
-  private static ObjectEdit createRevocation(long roleId, DefinitionContext context) {
+  private static ObjectEdit createRevocation(
+      long roleId, DefinitionContext context, Transaction transaction) {
     List<Long> objectIds = new ArrayList<>();
     for (CatalogObject object : context.getSnapshot().getState().streamObjects().toList()) {
       if (object.getOwnerId() == roleId || !object.getAcl().refersToRole(roleId)) {
@@ -52,6 +56,7 @@ public record DropOwnedHandler(Statement.DropOwned drop) implements DefinitionHa
       }
       if (context.getAccess().hasPrivilege(object, Privilege.OWN)) {
         context.getAccess().checkPrivilege(object, Privilege.OWN);
+        transaction.getObjectChanges().requireOwner(object.id());
         objectIds.add(object.id());
       } else {
         context.sendWarning(

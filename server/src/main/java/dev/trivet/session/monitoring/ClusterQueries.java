@@ -80,7 +80,9 @@ public final class ClusterQueries {
   }
 
   private List<QueryOperators> listLocalOperators(ListOperators request) {
-    return streamVisibleQueries(request.requester()).map(QueryOperators::of).toList();
+    return streamVisibleQueries(request.requester())
+        .map(query -> QueryOperators.of(query, request.requester().superuser()))
+        .toList();
   }
 
   private Stream<QueryRecord> streamVisibleQueries(Requester requester) {

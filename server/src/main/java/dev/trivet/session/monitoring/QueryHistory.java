@@ -51,8 +51,8 @@ public final class QueryHistory {
       @Nullable SqlState sqlState,
       QueryProgress progress,
       boolean isAudited) {
-    boolean hasPlan = progress.getPlan().isPresent();
-    boolean keepsPlan = hasPlan && isSlow(status);
+    boolean hasPlan = progress.getProfile().isPresent();
+    boolean keepsPlan = hasPlan && !progress.isConfidential() && isSlow(status);
     buffer.addEntry(
         new HistoryEntry(
             status,

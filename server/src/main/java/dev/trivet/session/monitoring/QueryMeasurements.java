@@ -9,21 +9,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the history keeps of a query's profile: sums over all workers, except that {@code
- * peakMemoryBytes} is the largest of one.
+ * peakMemoryBytes} is the largest of one. A confidential query has only its times.
  */
 record QueryMeasurements(
     @Nullable Double doneFraction,
     double planningSeconds,
     double queuedSeconds,
     double cpuSeconds,
-    long diskBytes,
-    long sentBytes,
-    long spilledBytes,
-    long peakMemoryBytes,
+    @Nullable Long diskBytes,
+    @Nullable Long sentBytes,
+    @Nullable Long spilledBytes,
+    @Nullable Long peakMemoryBytes,
     @Nullable String plan) {
   static final int MAX_PLAN_LENGTH = 32_000;
 
@@ -54,16 +55,21 @@ record QueryMeasurements(
             .flatMap(query -> query.fragments().stream())
             .flatMap(run -> run.workers().values().stream())
             .toList();
+    LongFunction<@Nullable Long> unlessConfidential =
+        bytes -> progress.isConfidential() ? null : bytes;
     return new QueryMeasurements(
         progress.getDoneFraction().orElse(null),
         seconds.getOrDefault(QueryProgress.Phase.PLANNING, 0.0),
         seconds.getOrDefault(QueryProgress.Phase.QUEUED, 0.0),
         statistics.map(QueryStatistics::discardedCpuSeconds).orElse(0.0)
             + reports.stream().mapToDouble(FragmentStatistics::operatorCpuSeconds).sum(),
-        reports.stream().mapToLong(FragmentStatistics::diskBytes).sum(),
-        reports.stream().mapToLong(FragmentStatistics::networkSentBytes).sum(),
-        reports.stream().mapToLong(FragmentStatistics::spilledBytes).sum(),
-        reports.stream().mapToLong(FragmentStatistics::peakMemoryBytes).max().orElse(0),
+        unlessConfidential.apply(reports.stream().mapToLong(FragmentStatistics::diskBytes).sum()),
+        unlessConfidential.apply(
+            reports.stream().mapToLong(FragmentStatistics::networkSentBytes).sum()),
+        unlessConfidential.apply(
+            reports.stream().mapToLong(FragmentStatistics::spilledBytes).sum()),
+        unlessConfidential.apply(
+            reports.stream().mapToLong(FragmentStatistics::peakMemoryBytes).max().orElse(0)),
         progress
             .getProfile()
             .filter(_ -> keepsPlan)

@@ -11,12 +11,12 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** One query's rows of {@code system.query_operators}. */
 record QueryOperators(long queryId, List<OperatorRow> operators) {
-  static QueryOperators of(QueryRecord query) {
+  static QueryOperators of(QueryRecord query, boolean isSuperuser) {
     return new QueryOperators(
         query.getId(),
         query
             .getProgress()
-            .getProfile()
+            .getVisibleProfile(isSuperuser)
             .map(profile -> Explain.listOperators(profile.plan(), profile.statistics()))
             .orElse(List.of()));
   }

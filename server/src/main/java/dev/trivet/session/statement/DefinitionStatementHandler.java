@@ -15,6 +15,9 @@ record DefinitionStatementHandler(DefinitionHandler definition, long stagedBytes
     // It can answer from the catalog alone, without the check of a scan or a commit.
     context.getSnapshot().checkNotBehind();
     String tag = definition.getTag();
+    if (definition.changesOnlyRoles()) {
+      context.getAccess().checkRoleChange(tag);
+    }
     Transaction transaction =
         definition.changesOnlyRoles()
             ? context.beginAuthorizedWrite(tag)

@@ -41,7 +41,9 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
       return planQuery(context, query, record);
     }
     try (QueryResult result = new QueryCommands(context, record).runQuery(query, null)) {
-      return formatPlan(result.getPlan(), result.getStatistics(), Reuse.MISS);
+      return query.isConfidential()
+          ? formatHiddenPlan(result.getStatistics(), record)
+          : formatPlan(result.getPlan(), result.getStatistics(), Reuse.MISS);
     }
   }
 
@@ -52,6 +54,9 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
   }
 
   private Result planQuery(StatementContext context, BoundQuery query, QueryRecord record) {
+    if (query.isConfidential()) {
+      return formatHiddenPlan(null, record);
+    }
     QueryRequest request =
         QueryCommands.createRequest(
             context, RecursionPreview.unrollFirstIteration(query), null, record.getProgress());
@@ -92,6 +97,16 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
                       "Result cache: %s; the plan above runs only after a miss".formatted(reuse)))
               .toList();
     }
+    return createResult(lines);
+  }
+
+  /** Even the estimates and the shape of a plan follow from statistics of the hidden rows. */
+  private Result formatHiddenPlan(@Nullable QueryStatistics statistics, QueryRecord record) {
+    return createResult(
+        Explain.summarizeHiddenPlan(statistics, record.getElapsedSeconds(), explain.json()));
+  }
+
+  private Result createResult(List<String> lines) {
     return Result.ofStrings("EXPLAIN", getColumns(), lines.stream().map(List::of).toList());
   }
 

@@ -139,6 +139,9 @@ record QueryCommands(StatementContext context, QueryRecord record) {
       BoundQuery query,
       @Nullable ResultTarget target,
       QueryProgress progress) {
+    if (query.isConfidential()) {
+      progress.markConfidential();
+    }
     Settings settings = context.getSession().settings();
     return new QueryRequest(
         query,

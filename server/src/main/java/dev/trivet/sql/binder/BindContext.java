@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
@@ -50,6 +51,7 @@ final class BindContext {
   private int nestingDepth;
   private boolean readsCatalog;
   private boolean readsPast;
+  private boolean readsRestrictedView;
   private boolean needsVirtualRows = true;
 
   BindContext(
@@ -92,9 +94,18 @@ final class BindContext {
     return plans;
   }
 
-  /** Returns the modifiable set of tables and views that the statement has named so far. */
+  /** Records a read of the relation that needs no {@link RelationUse} of the statement's text. */
+  void addReadRelation(long relationId) {
+    relationIds.add(relationId);
+  }
+
+  /** Returns the tables and views that the statement's own text reads so far. */
   Set<Long> getRelationIds() {
-    return relationIds;
+    Set<Long> ids = new HashSet<>(relationIds);
+    relationUses.stream()
+        .filter(use -> use.reader() == null && use.privilege() != Privilege.INSERT)
+        .forEach(use -> ids.add(use.relation().id()));
+    return Set.copyOf(ids);
   }
 
   /** Returns the modifiable list of the references bound so far, also those in views. */
@@ -118,8 +129,7 @@ final class BindContext {
   }
 
   NameResolver getResolver() {
-    return new NameResolver(
-        snapshot, session.getAccess(), session.getVirtualTables(), session.getSearchPath());
+    return session.createResolver(snapshot);
   }
 
   /** Changes the columns that names can refer to in each table, without changing its scan. */
@@ -193,6 +203,17 @@ final class BindContext {
     }
   }
 
+  /** Binds text that is no part of the current view, such as the body of a catalog function. */
+  <T> T bindOutsideView(Supplier<T> step) {
+    View enclosing = currentView;
+    currentView = null;
+    try {
+      return step.get();
+    } finally {
+      currentView = enclosing;
+    }
+  }
+
   StatementSettings getSettings() {
     return settings;
   }
@@ -217,6 +238,15 @@ final class BindContext {
   void markPastRead() {
     readsPast = true;
     session.markUnversionedRead();
+  }
+
+  /** See {@link RestrictedViews}. */
+  boolean isRestrictedRead() {
+    return readsRestrictedView;
+  }
+
+  void markRestrictedRead() {
+    readsRestrictedView = true;
   }
 
   boolean isCatalogRead() {

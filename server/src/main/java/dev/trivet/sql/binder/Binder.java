@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -106,7 +105,7 @@ public final class Binder {
   }
 
   private BoundQuery bindViewQuery(View query) {
-    context.getRelationIds().addAll(query.dependencyIds());
+    query.dependencyIds().forEach(context::addReadRelation);
     Relation rows = new RelationBinder(context).bindView(query);
     return createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindViewQuery(query));
   }
@@ -288,13 +287,14 @@ public final class Binder {
         DeclaredTypes.deriveTypes(root, relation.columns(), context.getTyping()),
         relation.names(),
         context.getPlans().getAllocator(),
-        Set.copyOf(context.getRelationIds()),
+        context.getRelationIds(),
         CatalogArrays.findArrayTypes(context, root, relation.columns()),
         context.getPlans().getRecursiveTables().stream()
             .map(table -> table.mapTerms(this::deferErrorsIfGuarded))
             .toList(),
         !context.getPlans().isGuarded()
-                && (context.getPlans().hasUnguardedSubquery()
+                && (context.isRestrictedRead()
+                    || context.getPlans().hasUnguardedSubquery()
                     || context.getPlans().listPlans(relation.plan()).stream()
                         .anyMatch(ErrorDeferral::isApplicable))
             ? new GuardedRetry(context, bindStatement)

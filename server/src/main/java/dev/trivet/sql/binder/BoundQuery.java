@@ -33,6 +33,13 @@ public record BoundQuery(
     Map<Column, ArrayType> arrayTypes,
     List<RecursiveTable> recursiveTables,
     @Nullable GuardedRetry guardedQuery) {
+  /**
+   * Returns whether its plan and measurements would reveal rows that a view hides from the role.
+   */
+  public boolean isConfidential() {
+    return guardedQuery != null && guardedQuery.isConfidential();
+  }
+
   /** Returns a query of the same statement. {@code plan} must scan no recursive table. */
   public BoundQuery withPlan(PlanNode plan, List<Column> columns) {
     return new BoundQuery(

@@ -45,7 +45,8 @@ final class CatalogFunctions {
 
   private Expression expandBody(String body, Scope scope) {
     ExpressionBinder binder = new ExpressionBinder(context, scope, "a catalog function");
-    return Expressions.checkSize(binder.bind(SqlParser.parseExpression(body)));
+    return Expressions.checkSize(
+        context.bindOutsideView(() -> binder.bind(SqlParser.parseExpression(body))));
   }
 
   /** Binds a cast to an object identifier type, such as {@code regclass}. */

@@ -33,7 +33,8 @@ public final class GuardedRetry {
    * @param firstError the error of the plan without guards
    */
   public <T> T runAfterError(TrivetException firstError, Function<BoundQuery, T> runner) {
-    if (!Retry.WITH_GUARDS.appliesTo(firstError)) {
+    if (!Retry.WITH_GUARDS.appliesTo(firstError)
+        && !(isConfidential() && Retry.WITH_VIEW_BARRIERS.appliesTo(firstError))) {
       throw firstError;
     }
     TrivetException valueError = firstError;
@@ -44,7 +45,7 @@ public final class GuardedRetry {
         if (guards != OperandGuards.NONE && error.getSqlState().isLimitError()) {
           break;
         }
-        if (error.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX) {
+        if (error.getSqlState() == SqlState.STATEMENT_TOO_COMPLEX && !isConfidential()) {
           throw new TrivetException(
               SqlState.STATEMENT_TOO_COMPLEX,
               "cannot determine whether the result needs the row that raised \"%s\": %s"
@@ -57,6 +58,11 @@ public final class GuardedRetry {
       }
     }
     throw valueError;
+  }
+
+  /** See {@link RestrictedViews}. */
+  boolean isConfidential() {
+    return context.isRestrictedRead();
   }
 
   /**

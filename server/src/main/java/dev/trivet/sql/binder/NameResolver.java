@@ -5,6 +5,8 @@ import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Database;
+import dev.trivet.catalog.NameLookup;
+import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
@@ -12,7 +14,6 @@ import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableHistory;
 import dev.trivet.catalog.User;
-import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.sql.Identifiers;
@@ -21,15 +22,21 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the names in a statement into catalog objects, as the role of {@code access} sees them. */
+/**
+ * Turns the names in a statement into catalog objects, as the role of {@code access} sees them.
+ *
+ * @param lookupRecorder receives each name that denotes a stored relation or a new one
+ */
 public record NameResolver(
     CatalogSnapshot snapshot,
     AccessControl access,
     VirtualTables virtualTables,
-    SearchPath searchPath) {
+    SearchPath searchPath,
+    Consumer<NameLookup> lookupRecorder) {
 
   /** Throws if the catalog may be old, because a view can be read without any scan. */
   public Optional<StoredRelation> findRelation(QualifiedName name) {
@@ -37,9 +44,16 @@ public record NameResolver(
     if (findSystemSchema(name).isPresent()) {
       return Optional.empty();
     }
-    return listSchemas(name).stream()
-        .flatMap(schema -> findInSchema(schema, name.name()).stream())
-        .findFirst();
+    for (Schema schema : listSchemas(name)) {
+      StoredRelation relation = findInSchema(schema, name.name()).orElse(null);
+      if (relation != null) {
+        // A schema of the path has USAGE, which a write must now keep until its commit.
+        access.checkPrivilege(schema, Privilege.USAGE);
+        recordLookup(name.schema(), relation.name(), schema, relation.id());
+        return Optional.of(relation);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the table or view of this name, which must not be that of a system table. */
@@ -47,13 +61,7 @@ public record NameResolver(
     if (findSystemSchema(name).isPresent()) {
       throw createNotTableError(name);
     }
-    return findRelation(name)
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.UNDEFINED_TABLE,
-                    "relation \"" + truncateName(name) + "\" does not exist",
-                    name.position()));
+    return findRelation(name).orElseThrow(() -> createUndefinedError(name));
   }
 
   /** Refuses a materialized view, whose rows only REFRESH changes. */
@@ -114,10 +122,7 @@ public record NameResolver(
    * them.
    */
   public List<String> listPathNames(boolean includesImplicit) {
-    Stream<String> implicitNames =
-        Stream.of(Schema.TEMPORARY_ALIAS, Schema.CATALOG_NAME)
-            .filter(name -> includesImplicit && !searchPath.names().contains(name));
-    return Stream.concat(implicitNames, searchPath.names().stream())
+    return streamPathEntries(includesImplicit)
         .flatMap(name -> resolvePathEntry(name).stream())
         .distinct()
         .toList();
@@ -144,10 +149,13 @@ public record NameResolver(
                             SqlState.INVALID_SCHEMA_NAME,
                             "no schema has been selected to create in",
                             name.position()));
-    return schemaName.equals(Schema.TEMPORARY_ALIAS)
-            || findSchema(schemaName).filter(access::isSessionObject).isPresent()
-        ? Optional.empty()
-        : Optional.of(getSchema(schemaName, name.position()));
+    if (schemaName.equals(Schema.TEMPORARY_ALIAS)
+        || findSchema(schemaName).filter(access::isSessionObject).isPresent()) {
+      return Optional.empty();
+    }
+    Schema schema = getSchema(schemaName, name.position());
+    recordLookup(name.schema(), Identifiers.truncateName(name.name()), schema, ObjectIds.NONE);
+    return Optional.of(schema);
   }
 
   /** Returns a permanent schema. No statement alters, drops or grants a temporary one. */
@@ -199,16 +207,6 @@ public record NameResolver(
     return object;
   }
 
-  /** Returns the relation that a name in the text of {@code view} denoted when it was defined. */
-  Optional<StoredRelation> findDependency(View view, @Nullable String schema, String name) {
-    snapshot.checkNotBehind();
-    return view.findDependencyId(schema, name).flatMap(snapshot.getState()::findRelation);
-  }
-
-  NameResolver withSearchPath(SearchPath newPath) {
-    return new NameResolver(snapshot, access, virtualTables, newPath);
-  }
-
   /**
    * Returns the stored schemas that {@code name} tries. Without USAGE, a schema that it gives is an
    * error, and one of the path is skipped.
@@ -254,9 +252,33 @@ public record NameResolver(
     if (Schema.SYSTEM_NAMES.contains(entry)) {
       return Optional.of(entry);
     }
-    return findSchema(entry.equals(SearchPath.USER_ALIAS) ? access.getRole().name() : entry)
+    return findSchema(expandUserAlias(entry))
         .filter(schema -> access.hasPrivilege(schema, Privilege.USAGE))
         .map(Schema::name);
+  }
+
+  private String expandUserAlias(String entry) {
+    return entry.equals(SearchPath.USER_ALIAS) ? access.getRole().name() : entry;
+  }
+
+  private Stream<String> streamPathEntries(boolean includesImplicit) {
+    Stream<String> implicitNames =
+        Stream.of(Schema.TEMPORARY_ALIAS, Schema.CATALOG_NAME)
+            .filter(name -> includesImplicit && !searchPath.names().contains(name));
+    return Stream.concat(implicitNames, searchPath.names().stream());
+  }
+
+  private void recordLookup(
+      @Nullable String qualifier, String name, Schema result, long relationId) {
+    Stream<String> skippedNames =
+        qualifier != null
+            ? Stream.empty()
+            : streamPathEntries(true)
+                .map(this::expandUserAlias)
+                .map(entry -> findSchema(entry).map(Schema::name).orElse(entry))
+                .takeWhile(schemaName -> !schemaName.equals(result.name()));
+    List<String> triedNames = Stream.concat(skippedNames, Stream.of(result.name())).toList();
+    lookupRecorder.accept(new NameLookup(name, triedNames, result.id(), relationId, access));
   }
 
   private Database getDatabase() {
@@ -265,6 +287,13 @@ public record NameResolver(
 
   static QualifiedName truncateName(QualifiedName name) {
     return new QualifiedName(name.schema(), Identifiers.truncateName(name.name()), name.position());
+  }
+
+  static SqlException createUndefinedError(QualifiedName name) {
+    return new SqlException(
+        SqlState.UNDEFINED_TABLE,
+        "relation \"" + truncateName(name) + "\" does not exist",
+        name.position());
   }
 
   private static SqlException createNotTableError(QualifiedName name) {

@@ -4,12 +4,12 @@ import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.View;
 import dev.trivet.sql.Identifiers;
-import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.Literal;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.parser.SqlParser;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,9 @@ record RegclassLiterals(BindContext context) {
     QualifiedName name = new QualifiedName(parsed.schema(), parsed.name(), position);
     View reader = context.findCurrentView().orElse(null);
     if (reader != null) {
-      return new Literal(kind, resolveInView(name, reader), position);
+      return resolveInView(name, reader)
+          .map(resolved -> new Literal(kind, resolved, position))
+          .orElseGet(() -> new Literal(LiteralKind.NULL, "null", position));
     }
     recordName(name);
     return cast.operand();
@@ -48,22 +50,32 @@ record RegclassLiterals(BindContext context) {
     }
   }
 
-  /** Returns the OID of a dependency of {@code reader}, or any other {@code name} with a schema. */
-  private String resolveInView(QualifiedName name, View reader) {
-    NameResolver resolver = context.getResolver().withSearchPath(SearchPath.PUBLIC);
-    String systemSchema = resolver.findSystemSchema(name).orElse(null);
+  /**
+   * Returns the OID of a dependency of {@code reader}, or any other {@code name} with a schema.
+   * Returns nothing where the view's release gave NULL.
+   */
+  private Optional<String> resolveInView(QualifiedName name, View reader) {
+    ViewNames names = ViewNames.of(context, reader);
+    String systemSchema = names.findSystemSchema(name).orElse(null);
     if (systemSchema != null) {
-      return Identifiers.quoteName(systemSchema, name.name());
+      return Optional.of(Identifiers.quoteName(systemSchema, name.name()));
     }
-    StoredRelation relation =
-        resolver.findDependency(reader, name.schema(), name.name()).orElse(null);
-    if (relation == null) {
-      // Formats before 6 record no dependency for a literal.
-      return Identifiers.quoteName(
-          name.schema() == null ? Schema.PUBLIC_NAME : name.schema(), name.name());
+    StoredRelation relation = names.findDependency(name).orElse(null);
+    if (relation != null) {
+      addBinding(name, reader.getOriginalSchemaName(relation.id()), relation, reader);
+      return Optional.of(formatOid(relation));
     }
-    addBinding(name, reader.getOriginalSchemaName(relation.id()), relation, reader);
-    return resolver.virtualTables().findOid(relation.id()).orElseThrow().toString();
+    if (reader.systemVersion() <= View.LAST_FORMAT_WITHOUT_IDS) {
+      // Those formats record no dependency for a literal, so its relation may have been dropped.
+      return names.findInitialSchemaRelation(name).map(this::formatOid);
+    }
+    return Optional.of(
+        Identifiers.quoteName(
+            name.schema() == null ? Schema.PUBLIC_NAME : name.schema(), name.name()));
+  }
+
+  private String formatOid(StoredRelation relation) {
+    return context.getSession().getVirtualTables().findOid(relation.id()).orElseThrow().toString();
   }
 
   private void addBinding(

@@ -6,13 +6,13 @@ import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.Identifiers;
-import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
@@ -59,47 +59,64 @@ final class RelationBinder {
       return source.withNamespace(source.namespace().nameTable(null, name.name()));
     }
     View reader = context.findCurrentView().orElse(null);
-    // A view records what its names denote, so the path of its reader must not matter.
-    NameResolver resolver =
-        reader == null
-            ? context.getResolver()
-            : context.getResolver().withSearchPath(SearchPath.PUBLIC);
-    String schema = resolver.findSystemSchema(name).orElse(null);
+
+    String schema =
+        (reader == null
+                ? context.getResolver().findSystemSchema(name)
+                : ViewNames.of(context, reader).findSystemSchema(name))
+            .orElse(null);
     if (schema == null) {
-      return bindStoredRelation(identifier, resolver, reader);
+      return bindStoredRelation(identifier, reader);
     }
     if (schema.equals(Schema.CATALOG_NAME) || schema.equals(Schema.INFORMATION_NAME)) {
       context.markCatalogRead();
     }
-    VirtualTable table = resolver.virtualTables().findTable(schema, name.name()).orElseThrow();
+    Relation rows = bindSystemTable(schema, name.name());
     return createSource(
-        resolver
-            .virtualTables()
-            .findStoredRows(schema, name.name())
-            .filter(rows -> context.needsVirtualRows() && !rows.tables().isEmpty())
-            .map(new StoredRowsBinder(context, table)::bindRows)
-            .orElseGet(() -> bindVirtualTable(table, name.name().equals("pg_settings"))),
+        reader == null
+            ? rows
+            : selectColumns(
+                rows,
+                context
+                    .getSession()
+                    .getVirtualTables()
+                    .listColumnNames(schema, name.name(), reader.systemVersion())),
         new NameBinding(name, schema, null, reader, new HashSet<>()));
   }
 
-  private Source bindStoredRelation(
-      QualifiedName name, NameResolver resolver, @Nullable View reader) {
+  private Relation bindSystemTable(String schema, String name) {
+    VirtualTables systemTables = context.getSession().getVirtualTables();
+    VirtualTable table = systemTables.findTable(schema, name).orElseThrow();
+    return systemTables
+        .findStoredRows(schema, name)
+        .filter(rows -> context.needsVirtualRows() && !rows.tables().isEmpty())
+        .map(new StoredRowsBinder(context, table)::bindRows)
+        .orElseGet(() -> bindVirtualTable(table, name.equals("pg_settings")));
+  }
+
+  private static Relation selectColumns(Relation rows, List<String> names) {
+    return Relation.of(
+        rows.plan(),
+        names.stream().map(name -> rows.columns().get(rows.names().indexOf(name))).toList(),
+        names);
+  }
+
+  private Source bindStoredRelation(QualifiedName name, @Nullable View reader) {
     StoredRelation stored;
     String writtenName;
     String schemaName;
     if (reader == null) {
-      stored = resolver.getRelation(name);
+      stored = context.getResolver().getRelation(name);
       writtenName = stored.name();
       schemaName = context.getSnapshot().getState().getSchema(stored).getLocalName();
-      context.getRelationIds().add(stored.id());
+
     } else {
       writtenName =
           Identifiers.resolveName(
               name.name(), whole -> reader.findDependencyId(name.schema(), whole).isPresent());
       stored =
-          resolver
-              .findDependency(reader, name.schema(), writtenName)
-              .orElseGet(() -> resolver.getRelation(name));
+          ViewNames.of(context, reader)
+              .getRelation(new QualifiedName(name.schema(), writtenName, name.position()));
       schemaName = reader.getOriginalSchemaName(stored.id());
     }
     context
@@ -108,7 +125,7 @@ final class RelationBinder {
     Relation relation =
         switch (stored) {
           case Table table -> bindTable(table);
-          case View view -> bindView(view);
+          case View view -> new RestrictedViews(context).bindView(view);
         };
     return createSource(
         relation,
@@ -148,6 +165,9 @@ final class RelationBinder {
   }
 
   Relation bindView(View view) {
+    if (view.systemVersion() == View.AMBIGUOUS_SYSTEM_VERSION) {
+      return bindView(inferSystemVersion(view));
+    }
 
     Relation relation = context.bindInView(view, () -> bindViewText(view));
 
@@ -168,6 +188,23 @@ final class RelationBinder {
         relation.order(),
         relation.resultOrder(),
         Map.of());
+  }
+
+  /** Chooses format 5 if the text then returns exactly the stored columns, and otherwise 6. */
+  private View inferSystemVersion(View view) {
+    View older = view.withSystemVersion(View.LAST_FORMAT_WITHOUT_IDS);
+    BindContext trial = context.createRebinding(false);
+    trial.omitVirtualRows();
+    try {
+      if (new RelationBinder(trial).bindView(older).columns().size() == view.columnNames().size()) {
+        return older;
+      }
+    } catch (TrivetException error) {
+      if (!error.getSqlState().isCausedByStatementText()) {
+        throw error;
+      }
+    }
+    return view.withSystemVersion(View.LAST_FORMAT_WITHOUT_IDS + 1);
   }
 
   private Relation bindViewText(View view) {

@@ -123,7 +123,7 @@ record RowChangeBinder(BindContext context, Table table) {
 
   Relation bindTargetScan() {
     context.getPlans().countTable();
-    context.getRelationIds().add(table.id());
+    context.addReadRelation(table.id());
     return new RelationBinder(context)
         .bindScan(table, HiddenColumn.extendLayout(table.layout(), HiddenColumn.COUNT));
   }

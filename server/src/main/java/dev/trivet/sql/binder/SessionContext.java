@@ -1,6 +1,8 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.AccessControl;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.Table;
 import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.SqlException;
@@ -65,6 +67,14 @@ public interface SessionContext {
   }
 
   VirtualTables getVirtualTables();
+
+  default NameResolver createResolver(CatalogSnapshot snapshot) {
+    return new NameResolver(
+        snapshot, getAccess(), getVirtualTables(), getSearchPath(), this::recordLookup);
+  }
+
+  /** Tells the statement's transaction how a name was resolved. */
+  default void recordLookup(NameLookup lookup) {}
 
   /** Records that the statement reads a system table or a setting, which has no version. */
   default void markUnversionedRead() {}

@@ -14,34 +14,72 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Finds how changes of the relations that {@code view} reads affect its text. */
 public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, View view) {
-  /** Returns the view's text with names that denote its relations now, under the session's path. */
+  /** Returns a text that gives the view's relations and columns now, under the session's path. */
   public String formatDefinition() {
     BindContext context = createContext();
-    if (view.dependencies().stream().allMatch(key -> isCurrent(key, context.getResolver()))) {
+    boolean mayHideColumns =
+        !view.visibleColumnCounts().isEmpty()
+            || view.systemVersion() <= View.LAST_FORMAT_WITHOUT_IDS;
+    if (!mayHideColumns
+        && view.dependencies().stream().allMatch(key -> isCurrent(key, context.getResolver()))) {
       return view.sql();
     }
-    Relation _ = new RelationBinder(context).bindView(view);
+    Relation rows = new RelationBinder(context).bindView(view);
+    boolean listsColumns = mayHideColumns && !isUnaffectedByAddedColumns(rows);
     Map<Integer, TableReferences.Replacement> replacements = new HashMap<>();
     for (NameBinding binding : context.getNameBindings()) {
+      View reader = binding.reader();
+      if (reader == null || reader.id() != view.id()) {
+        continue;
+      }
       StoredRelation relation = binding.relation();
-      if (relation != null && view.equals(binding.reader())) {
-        String schemaName = snapshot.getState().getSchema(relation).getLocalName();
-        QualifiedName name = binding.name();
-        if (!schemaName.equals(binding.schemaName())
-            || !isCurrent(
-                RelationKeys.createKey(name.schema(), name.name()), context.getResolver())) {
-          replacements.put(
-              name.position(),
-              new TableReferences.Replacement(
-                  schemaName, relation.name(), binding.columnPositions()));
-        }
+      QualifiedName name = binding.name();
+      String schemaName =
+          relation == null
+              ? binding.schemaName()
+              : snapshot.getState().getSchema(relation).getLocalName();
+      List<String> columnNames = listsColumns ? listPinnedColumns(binding, reader) : List.of();
+      if (!columnNames.isEmpty()
+          || !schemaName.equals(binding.schemaName())
+          || (relation != null
+              && !isCurrent(
+                  RelationKeys.createKey(name.schema(), name.name()), context.getResolver()))) {
+        replacements.put(
+            name.position(),
+            new TableReferences.Replacement(
+                schemaName,
+                relation == null ? name.name() : relation.name(),
+                binding.columnPositions(),
+                columnNames));
       }
     }
     return TableReferences.replaceNames(view.sql(), replacements);
+  }
+
+  private boolean isUnaffectedByAddedColumns(Relation rows) {
+    return bindsTo(rows, createContext(), view.unpinColumns());
+  }
+
+  /** Returns the columns that {@code reader} sees of a relation, or none if it sees all. */
+  private List<String> listPinnedColumns(NameBinding binding, View reader) {
+    StoredRelation relation = binding.relation();
+    if (relation != null) {
+      return relation.getColumnNames().stream()
+          .limit(reader.findVisibleColumnCount(relation.id()).orElse(0))
+          .toList();
+    }
+    IntFunction<List<String>> listColumns =
+        version ->
+            session
+                .getVirtualTables()
+                .listColumnNames(binding.schemaName(), binding.name().name(), version);
+    List<String> names = listColumns.apply(reader.systemVersion());
+    return names.equals(listColumns.apply(View.CURRENT_SYSTEM_VERSION)) ? List.of() : names;
   }
 
   /** Returns whether the written name {@code key} would denote the same relation in a new query. */
@@ -50,7 +88,7 @@ public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, Vie
         new QualifiedName(
             RelationKeys.findQualifier(key).orElse(null), RelationKeys.getName(key), 0);
     StoredRelation relation =
-        resolver.findDependency(view, name.schema(), name.name()).orElse(null);
+        new ViewNames(snapshot, session.getVirtualTables(), view).findDependency(name).orElse(null);
     return relation == null
         || (relation.name().equals(name.name())
             && snapshot
@@ -81,12 +119,13 @@ public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, Vie
 
     BindContext original = createContext();
     Relation before = new RelationBinder(original).bindView(view);
+    return bindsTo(before, context, view)
+        && original.getPlans().getRecursiveTables().equals(context.getPlans().getRecursiveTables());
+  }
+
+  private static boolean bindsTo(Relation expected, BindContext context, View query) {
     try {
-      return before.equals(new RelationBinder(context).bindView(view))
-          && original
-              .getPlans()
-              .getRecursiveTables()
-              .equals(context.getPlans().getRecursiveTables());
+      return expected.equals(new RelationBinder(context).bindView(query));
     } catch (TrivetException error) {
       if (!error.getSqlState().isCausedByStatementText()) {
         throw error;

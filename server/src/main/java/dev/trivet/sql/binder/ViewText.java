@@ -38,7 +38,8 @@ public record ViewText(String sql, SortedMap<String, Long> dependencyIds) {
         List.copyOf(dependencyIds.keySet()),
         List.copyOf(dependencyIds.values()),
         timeZone.getId(),
-        Map.of());
+        Map.of(),
+        View.CURRENT_SYSTEM_VERSION);
   }
 
   public boolean readsTemporaryRelation(CatalogState state) {
@@ -74,7 +75,8 @@ public record ViewText(String sql, SortedMap<String, Long> dependencyIds) {
                 name.name(),
                 binding.columnPositions().stream()
                     .map(position -> position - create.queryOffset())
-                    .collect(Collectors.toSet())));
+                    .collect(Collectors.toSet()),
+                List.of()));
       }
     }
     return new ViewText(TableReferences.replaceNames(create.queryText(), replacements), ids);

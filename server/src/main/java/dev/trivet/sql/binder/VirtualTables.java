@@ -13,6 +13,14 @@ public interface VirtualTables {
   /** Returns the system table of this schema and name. */
   Optional<VirtualTable> findTable(String schema, String name);
 
+  /**
+   * Returns the columns that a system table had in catalog format {@code systemVersion}: none if it
+   * did not exist.
+   */
+  default List<String> listColumnNames(String schema, String name, int systemVersion) {
+    return findTable(schema, name).map(VirtualTable::columnNames).orElse(List.of());
+  }
+
   /** Returns where the rows of a system table are stored, unless the coordinator computes them. */
   default Optional<StoredRows> findStoredRows(String schema, String name) {
     return Optional.empty();

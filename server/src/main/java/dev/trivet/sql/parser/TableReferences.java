@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
@@ -20,8 +22,10 @@ public final class TableReferences {
    * The name that replaces one reference to a relation.
    *
    * @param columnPositions those of the column names and stars that the reference qualifies
+   * @param columnNames the only columns that the reference is to have; empty for all
    */
-  public record Replacement(String schema, String name, Set<Integer> columnPositions) {}
+  public record Replacement(
+      String schema, String name, Set<Integer> columnPositions, List<String> columnNames) {}
 
   /** Replaces the code points before {@code endIndex}. */
   private record Edit(int endIndex, String text) {}
@@ -66,15 +70,46 @@ public final class TableReferences {
 
   private void replaceName(QualifiedNameContext name, Replacement replacement) {
     String newText = Identifiers.quoteName(replacement.schema, replacement.name);
-    if (name.getParent() instanceof TablePrimaryContext table && table.identifier() == null) {
-      String alias = chooseAlias(Tokens.getNameParts(name).getLast());
-      replaceQualifiers(replacement.columnPositions, alias);
-      if (!alias.equals(replacement.name)) {
-        newText += " AS " + Identifiers.quoteName(alias);
+    Token start = name.getStart();
+    boolean selectsColumns = !replacement.columnNames.isEmpty();
+    if (selectsColumns) {
+      // This also replaces a preceding ONLY or TABLE.
+      start = name.getParent().getStart();
+      newText =
+          "SELECT %s FROM %s"
+              .formatted(
+                  replacement.columnNames.stream()
+                      .map(Identifiers::quoteName)
+                      .collect(Collectors.joining(", ")),
+                  newText);
+    }
+    if (name.getParent() instanceof TablePrimaryContext table) {
+      if (selectsColumns) {
+        newText = "(" + newText + removeSampleClause(table) + ")";
+      }
+      if (table.identifier() == null) {
+        String alias = chooseAlias(Tokens.getNameParts(name).getLast());
+        replaceQualifiers(replacement.columnPositions, alias);
+        if (selectsColumns || !alias.equals(replacement.name)) {
+          newText += " AS " + Identifiers.quoteName(alias);
+        }
       }
     }
     editsByStartIndex.put(
-        name.getStart().getStartIndex(), new Edit(name.getStop().getStopIndex() + 1, newText));
+        start.getStartIndex(), new Edit(name.getStop().getStopIndex() + 1, newText));
+  }
+
+  /** Returns the removed text after a space, or the empty string if there is no such clause. */
+  private String removeSampleClause(TablePrimaryContext table) {
+    if (table.sampleClause() == null) {
+      return "";
+    }
+    int startIndex = table.sampleClause().getStart().getStartIndex();
+    int endIndex = table.sampleClause().getStop().getStopIndex() + 1;
+    editsByStartIndex.put(startIndex, new Edit(endIndex, ""));
+    return " "
+        + text.substring(
+            text.offsetByCodePoints(0, startIndex), text.offsetByCodePoints(0, endIndex));
   }
 
   /** Returns {@code oldName}, or an unused name if several FROM items have that one. */
@@ -125,7 +160,8 @@ public final class TableReferences {
 
   /** A quoted name needs no space beside a keyword, but its replacement may. */
   private static void separateWords(StringBuilder sql, int index) {
-    if (index < sql.length()
+    if (index > 0
+        && index < sql.length()
         && Character.isJavaIdentifierPart(sql.charAt(index - 1))
         && Character.isJavaIdentifierPart(sql.charAt(index))) {
       sql.insert(index, ' ');

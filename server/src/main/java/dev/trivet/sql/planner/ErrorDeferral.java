@@ -35,7 +35,7 @@ public final class ErrorDeferral {
   /**
    * True on every row. The optimizer moves no predicate that contains it, because it is volatile.
    */
-  private static final Expression PUSHDOWN_BARRIER =
+  public static final Expression PUSHDOWN_BARRIER =
       Conditions.negate(Conditions.isNull(Functions.resolve("random", List.of())));
 
   private final PlanContext context;

@@ -8,7 +8,6 @@ import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
-import dev.trivet.sql.SearchPath;
 import dev.trivet.sql.TestCatalogs;
 import dev.trivet.sql.TestSession;
 import dev.trivet.sql.ast.QualifiedName;
@@ -75,11 +74,8 @@ final class StoredLongNamesTest {
       BoundQuery query =
           TestCatalogs.bindQuery(snapshot, "SELECT %s.%s, * FROM %1$s".formatted(relation, SECOND));
       StoredRelation resolved =
-          new NameResolver(
-                  snapshot,
-                  TestSession.INSTANCE.getAccess(),
-                  TestSession.INSTANCE.getVirtualTables(),
-                  SearchPath.PUBLIC)
+          TestSession.INSTANCE
+              .createResolver(snapshot)
               .getRelation(new QualifiedName(null, relation, 0));
       assertThat(query.relationIds()).containsExactly(resolved.id());
       assertThat(query.names()).containsExactly(SECOND, FIRST, SECOND);

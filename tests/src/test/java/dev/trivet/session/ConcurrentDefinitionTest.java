@@ -1,0 +1,129 @@
+package dev.trivet.session;
+
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.pgwire.SqlClientTestBase;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Another session changes names, keys or rights while a user's transaction is open. In SQL, @ is a
+ * prefix for the test.
+ */
+class ConcurrentDefinitionTest extends SqlClientTestBase {
+  private static final AtomicInteger TEST_COUNT = new AtomicInteger();
+
+  private final String prefix = "definition" + TEST_COUNT.incrementAndGet() + "_";
+  private SqlClient user;
+
+  @BeforeEach
+  void createObjects() throws SQLException {
+    executeSql(
+        client,
+        """
+        CREATE USER @user PASSWORD 'secret'; CREATE ROLE @group;
+        CREATE SCHEMA @a; CREATE SCHEMA @b; GRANT ALL ON SCHEMA @a, @b TO @user;
+        SET search_path = @a, @b; CREATE TABLE @b.secrets AS SELECT 7 AS id;
+        CREATE VIEW @b.secret_view AS TABLE secrets; GRANT SELECT ON secrets, secret_view TO @user\
+        """);
+    user = connectWith(addPrefix("&user=@user&password=secret"));
+    executeSql(
+        user,
+        """
+        SET search_path = @missing, @a, @b;
+        CREATE TABLE @a.orders AS SELECT 1 AS id, 5 AS price; CREATE TABLE @b.orders AS SELECT 2 AS id, 6 AS price;
+        CREATE TABLE @b.archive (id int PRIMARY KEY, price int); CREATE VIEW @b.order_view AS SELECT id FROM orders\
+        """);
+  }
+
+  @AfterEach
+  void dropObjects() throws SQLException {
+    user.close();
+    executeSql(
+        client,
+        "DROP SCHEMA IF EXISTS @missing, @a, @b, @old CASCADE; DROP OWNED BY @user, @group; DROP USER @user, @group");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TABLE orders | DROP TABLE @a.orders CASCADE | TRUNCATE orders
+          TABLE orders | ALTER TABLE @a.orders RENAME TO old | DELETE FROM orders
+          TABLE orders | ALTER SCHEMA @a RENAME TO @old | DROP TABLE orders
+          TABLE orders | DROP SCHEMA @a CASCADE | UPDATE orders SET id = 0
+          TABLE orders | REVOKE USAGE ON SCHEMA @a FROM @user | ALTER TABLE orders DROP price
+          TABLE orders | DROP TABLE @a.orders CASCADE | ALTER TABLE orders ALTER id TYPE int USING 0
+          TABLE order_view | DROP TABLE @a.orders CASCADE | TRUNCATE orders
+          TABLE orders; SET search_path = @a, @b | DROP TABLE @a.orders CASCADE | TRUNCATE orders
+          TABLE orders | CREATE SCHEMA @missing AUTHORIZATION @user; ALTER TABLE @b.orders SET SCHEMA @missing | TRUNCATE orders
+          SELECT * FROM orders FOR SYSTEM_TIME AS OF now() | INSERT INTO orders VALUES (3) | TRUNCATE orders
+          SELECT * FROM orders FOR SYSTEM_TIME AS OF now() | DROP TABLE orders CASCADE | TRUNCATE orders
+          ALTER TABLE orders ADD copy int; UPDATE orders SET copy = price | INSERT INTO orders VALUES (3, 7) | ALTER TABLE orders RENAME price TO old
+          DELETE FROM @b.orders | REVOKE USAGE ON SCHEMA @b FROM @user | SELECT 1
+          INSERT INTO orders VALUES (3) | REVOKE USAGE ON SCHEMA @a FROM @user | SELECT 1
+          CREATE TABLE copy AS TABLE secrets | REVOKE SELECT ON secrets FROM @user | SELECT 1
+          CREATE TEMP TABLE copy AS TABLE secrets | REVOKE SELECT ON secrets FROM @user | SELECT 1
+          CREATE VIEW own AS TABLE secrets; INSERT INTO archive TABLE own | REVOKE SELECT ON secrets FROM @user | SELECT 1
+          """)
+  void refusesCommitThatReliesOnAChangedFact(String firstSql, String concurrentSql, String lastSql)
+      throws SQLException {
+    executeSql(user, "BEGIN; " + firstSql);
+    executeSql(client, concurrentSql);
+    user.assertError(addPrefix(lastSql + "; COMMIT"), "40001");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TABLE orders; DROP TABLE orders CASCADE | INSERT INTO archive VALUES (3) | TRUNCATE orders
+          TABLE orders; SET search_path = @b | DROP TABLE @a.orders CASCADE | TRUNCATE orders
+          TABLE @a.orders | DROP TABLE @a.orders CASCADE | TRUNCATE @b.orders
+          TABLE orders | DROP TABLE @a.orders CASCADE | INSERT INTO archive TABLE orders
+          TABLE secrets | REVOKE SELECT ON secrets FROM @user | TRUNCATE orders
+          DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders | TRUNCATE orders | DELETE FROM @b.orders
+          """)
+  void commitsBesideAnIndependentChange(String firstSql, String concurrentSql, String lastSql)
+      throws SQLException {
+    executeSql(user, "BEGIN; " + firstSql);
+    executeSql(client, concurrentSql);
+    executeSql(user, lastSql + "; INSERT INTO @b.orders VALUES (9); COMMIT");
+    client.assertRows(addPrefix("SELECT max(id) FROM @b.orders"), "9");
+  }
+
+  @Test
+  void refusesDropOwnedAfterTheRoleBecameTheOwner() throws SQLException {
+    executeSql(client, "GRANT SELECT ON secrets TO @group");
+    executeSql(client, "BEGIN; DROP OWNED BY @group");
+    try (SqlClient other = connectWith("")) {
+      executeSql(other, "ALTER TABLE @b.secrets OWNER TO @group");
+    }
+    client.assertError("COMMIT", "40001", "owner");
+  }
+
+  @Test
+  void readOnlyUserChangesNoRoleAfterSetRole() throws SQLException {
+    executeSql(client, "ALTER USER @user READ ONLY; GRANT @group TO @user");
+    executeSql(user, "ALTER USER @user PASSWORD 'second'; SET ROLE @group");
+    user.assertError(addPrefix("ALTER ROLE @group PASSWORD 'third'"), "42501", "read-only");
+    user.assertError(addPrefix("ALTER ROLE @group SET search_path = @b"), "42501", "read-only");
+    executeSql(client, "ALTER ROLE @group SUPERUSER");
+    user.assertError(addPrefix("ALTER USER @user READ WRITE"), "42501", "read-only");
+    user.assertError(addPrefix("CREATE USER @writer PASSWORD 'x' SUPERUSER"), "42501", "read-only");
+  }
+
+  private void executeSql(SqlClient session, String sql) throws SQLException {
+    session.execute(addPrefix(sql));
+  }
+
+  private String addPrefix(String text) {
+    return text.replace("@", prefix);
+  }
+}
