@@ -23,6 +23,13 @@ public interface Catalog {
    */
   long commitChanges(List<? extends Change> changes);
 
+  /**
+   * Like {@link #commitChanges}, for more changes than one entry holds. Several entries carry them,
+   * and all take effect with the last. The earlier ones are discarded once the load {@code loadId}
+   * no longer runs.
+   */
+  long commitInParts(List<? extends Change> changes, long loadId);
+
   /** Returns the {@link CatalogHistory id offset} of the entries that this process commits. */
   long getIdOffset();
 

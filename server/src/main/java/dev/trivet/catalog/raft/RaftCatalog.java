@@ -14,8 +14,10 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.message.Request;
+import dev.trivet.io.message.Serialization;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.table.CatalogHistory;
+import dev.trivet.storage.table.Groups;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -37,6 +39,9 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
   private static final int ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT = 6;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** A follower stores a part of a multipart commit well within an election timeout. */
+  private static final int PART_BYTES = 2 << 20;
 
   private record Attempt(String leaderId, QuorumDeadline deadline) {}
 
@@ -113,14 +118,32 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   @Override
   public long commitChanges(List<? extends Change> changes) {
+    return commitEntry(changes, null);
+  }
+
+  @Override
+  public long commitInParts(List<? extends Change> changes, long loadId) {
+    List<List<Change>> parts =
+        Groups.cutByWeight(
+            List.<Change>copyOf(changes),
+            change -> Serialization.toBytes(change).length,
+            PART_BYTES);
+    long version = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      version = commitEntry(parts.get(index), new CatalogEntry.Part(loadId, index, parts.size()));
+    }
+    return version;
+  }
+
+  private long commitEntry(List<? extends Change> changes, CatalogEntry.@Nullable Part part) {
     Futures.checkInterrupted();
-    SubmitEntry request = new SubmitEntry(encodeEntry(idOffset, changes));
+    SubmitEntry request = new SubmitEntry(encodeEntry(idOffset, changes, part));
     AtomicBoolean mayBeAppended = new AtomicBoolean();
     CatalogEntry.Outcome outcome;
     try {
       outcome = retryOnLeader(attempt -> submitEntry(attempt, request, mayBeAppended));
     } catch (TrivetException e) {
-      if (!mayBeAppended.get()) {
+      if (!mayBeAppended.get() || (part != null && !part.isLast())) {
         throw e;
       }
       throw new TrivetException(
@@ -144,7 +167,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   /** Commits that workers have stored this process's start entry. */
   public void confirmStart() {
     SubmitEntry request =
-        new SubmitEntry(encodeEntry(CatalogHistory.toConfirmationOffset(idOffset), List.of()));
+        new SubmitEntry(
+            encodeEntry(CatalogHistory.toConfirmationOffset(idOffset), List.of(), null));
     var _ = retryOnLeader(attempt -> callLeader(attempt, request));
   }
 
@@ -208,7 +232,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return supervisor.findMember().map(RaftMember::getStateMachine);
   }
 
-  private byte[] encodeEntry(long offset, List<? extends Change> changes) {
+  private byte[] encodeEntry(
+      long offset, List<? extends Change> changes, CatalogEntry.@Nullable Part part) {
     byte[] entry =
         StoredFormat.encode(
             new CatalogEntry(
@@ -216,7 +241,8 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
                 offset,
                 getLocalState().version(),
                 List.copyOf(changes),
-                clock.getEpochMicros()));
+                clock.getEpochMicros(),
+                part));
     if (entry.length > RaftSettings.MAX_ENTRY_BYTES) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -237,7 +263,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
       return state;
     }
     if (!hasOwnEntry(state)) {
-      var _ = callLeader(attempt, new SubmitEntry(encodeEntry(startOffset, List.of())));
+      var _ = callLeader(attempt, new SubmitEntry(encodeEntry(startOffset, List.of(), null)));
       state = awaitLeaderVersion(attempt, incarnations);
     }
     if (!hasOwnEntry(state)) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.catalog.raft.CatalogEntry.Outcome;
+import dev.trivet.catalog.raft.CatalogEntry.Part;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.storage.table.TableLayout;
@@ -35,6 +37,33 @@ class CatalogImageTest {
     Outcome outcome = applyChanges(new Change.CreateTable(2, "u", LAYOUT), CREATE_TABLE);
     assertThat(outcome.sqlState()).isEqualTo(SqlState.DUPLICATE_TABLE);
     assertThat(image.state().tables()).containsOnlyKeys("t");
+  }
+
+  @Test
+  void partsTakeEffectWithTheLastOneAlsoAcrossASnapshot() {
+    long loadId = beginLoad();
+    assertThat(applyPart(new Part(loadId, 0, 2), CREATE_TABLE).sqlState()).isNull();
+    assertThat(image.state().tables()).isEmpty();
+    image = StoredFormat.decode(StoredFormat.encode(image), CatalogImage.class);
+    applyPart(new Part(loadId, 1, 2), new Change.CreateTable(2, "u", LAYOUT));
+    assertThat(image.state().tables()).containsOnlyKeys("t", "u");
+    assertThat(image.partsByLoadId()).isEmpty();
+  }
+
+  @Test
+  void partsAreDiscardedWithTheirLoadOrAfterAConflict() {
+    long loadId = beginLoad();
+    applyPart(new Part(loadId, 0, 2), CREATE_TABLE);
+    assertThat(applyPart(new Part(loadId, 1, 2), CREATE_TABLE).sqlState())
+        .isEqualTo(SqlState.DUPLICATE_TABLE);
+    assertThat(image.partsByLoadId()).isEmpty();
+
+    applyPart(new Part(loadId, 0, 2), CREATE_TABLE);
+    applyChanges(new Change.AbortLoads(List.of(loadId)));
+    assertThat(image.partsByLoadId()).isEmpty();
+    assertThat(applyPart(new Part(loadId, 1, 2), new Change.CreateTable(2, "u", LAYOUT)).sqlState())
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(image.state().tables()).isEmpty();
   }
 
   @Test
@@ -103,8 +132,21 @@ class CatalogImageTest {
     return new Change.CreateView(new View(name, "", List.of("id"), List.of(dependency)), true);
   }
 
+  private long beginLoad() {
+    return applyChanges(
+            new Change.BeginLoad(
+                new LoadRecord(0, 0, "", null, "c", 0, true, false, LoadRecord.State.RUNNING, 0)))
+        .version();
+  }
+
+  private Outcome applyPart(Part part, Change change) {
+    return applyEntry(
+        new CatalogEntry(UUID.randomUUID(), 0, image.state().version(), List.of(change), 0, part));
+  }
+
   private CatalogEntry createEntry(Change... changes) {
-    return new CatalogEntry(UUID.randomUUID(), 0, image.state().version(), List.of(changes), 0);
+    return new CatalogEntry(
+        UUID.randomUUID(), 0, image.state().version(), List.of(changes), 0, null);
   }
 
   private Outcome applyChanges(Change... changes) {
