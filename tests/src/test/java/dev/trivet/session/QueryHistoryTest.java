@@ -95,6 +95,23 @@ class QueryHistoryTest {
   }
 
   @Test
+  void mistypedCallLeavesNoSecret() throws SQLException {
+    try (SqlClient client = createUser("carol")) {
+      client.assertError("SELECT trivet.backup('s3://b', 'secret_access_key=hunter7')", "42883");
+      client.assertError("SELECT trivet.export('s3://b', 'key', 'hunter7')", "42883");
+      client.assertError("SELECT backup(\"secret_access_key=hunter7\")", "42703");
+      client.assertError("SELECT set_password('carol', 'hunter7')", "42883");
+      client.assertError("SELECT 'session_token=hunter7'::int", "22P02");
+      client.execute("SELECT 's3://b', 'secret_access_key=hunter7'");
+      for (String table : List.of("system.queries", "system.query_history")) {
+        assertThat(client.selectRows("SELECT query, error FROM " + table))
+            .hasSizeGreaterThanOrEqualTo(6)
+            .noneMatch(row -> row.contains("hunter7"));
+      }
+    }
+  }
+
+  @Test
   void hasFailedLoginsAndNoPassword() throws SQLException {
     try (SqlClient client = createUser("bob")) {
       SqlClient.assertFailure(() -> SqlClient.connectAs(cluster, 2, "bob", "hunter1"), "28P01");

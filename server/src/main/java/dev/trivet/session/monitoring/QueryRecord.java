@@ -8,13 +8,13 @@ import dev.trivet.session.Login;
 import dev.trivet.session.SessionState;
 import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.sql.parser.ParsedStatement;
+import dev.trivet.sql.parser.SecretMarkers;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement, which other threads may observe and cancel. */
@@ -22,12 +22,6 @@ public final class QueryRecord {
   public static final int MAX_TEXT_LENGTH = 20_000;
 
   private static final int MAX_KEPT_PLAN_BYTES = 4 << 20;
-
-  /** What can precede a password, even in a statement with a syntax error. */
-  private static final Pattern PASSWORD_PREFIX =
-      Pattern.compile(
-          "(password|secret_access_key|session_token|\\bidentified|\\b(create|alter|replace)(\\s++(user|role|login)|(?=\\s*+(/\\*|--))))\\b",
-          Pattern.CASE_INSENSITIVE);
 
   /** The stages of a query. It ends in one of the last three. */
   public enum State {
@@ -58,9 +52,11 @@ public final class QueryRecord {
   /** The untruncated text, until the outcome: an error can quote any part of it. */
   private String fullText;
 
-  /** Null if the text was not parsed, so that it is unknown which part of it is a password. */
-  private @Nullable String redactedText;
+  /** The history's text of a statement that takes secrets, which a failure does not shorten. */
+  private @Nullable String maskedText;
 
+  private boolean hasStoreCredentials;
+  private boolean hasSafeErrors;
   private @Nullable String tag;
   private boolean isAudited;
   private volatile Runnable canceller = () -> {};
@@ -88,21 +84,25 @@ public final class QueryRecord {
 
   public QueryRecord(SessionState session, ParsedStatement statement) {
     this(session, statement.text());
-    redactedText = truncateText(statement.getRedactedText());
+    hasStoreCredentials = SecretMarkers.hasStoreCredentials(text);
+    if (statement.takesSecrets() || hasStoreCredentials) {
+      text = truncateText(statement.maskStrings());
+      maskedText = statement.takesSecrets() ? text : null;
+    }
   }
 
   /** Returns the text as the history and {@code pg_stat_activity} show it. */
   public String getRedactedText() {
-    return Objects.requireNonNullElse(redactedText, text);
+    return Objects.requireNonNullElse(maskedText, text);
   }
 
   public long getId() {
     return id;
   }
 
-  /** Like {@link #publish}, for a statement whose text may have credentials. */
+  /** Like {@link #publish}, for a statement whose later errors quote none of its credentials. */
   public void publishRedacted() {
-    text = getRedactedText();
+    hasSafeErrors = true;
     publish();
   }
 
@@ -210,10 +210,10 @@ public final class QueryRecord {
               ? State.CANCELED
               : State.FAILED;
       String message = truncateText(error.getMessage());
-      Matcher prefix = PASSWORD_PREFIX.matcher(fullText);
-      if (id == 0 && prefix.find()) {
-        redactedText = text.equals(redactedText) ? null : redactedText;
-        text = text.substring(0, Math.min(text.length(), prefix.end())) + " [redacted]";
+      Optional<String> prefix =
+          mayRevealSecret(error) ? SecretMarkers.cutBeforeSecret(fullText) : Optional.empty();
+      if (prefix.isPresent()) {
+        text = truncateText(prefix.get()) + " [redacted]";
         message = "SQLSTATE " + error.getSqlState().getCode();
       }
       outcome = new Outcome(Instant.now(), state, message);
@@ -233,6 +233,12 @@ public final class QueryRecord {
       dropPlan();
     }
     log.endRecord(this);
+  }
+
+  /** A query is published before it is bound, and binding fails with an SQLSTATE of class 42. */
+  private boolean mayRevealSecret(TrivetException error) {
+    return !hasSafeErrors
+        && (id == 0 || hasStoreCredentials || error.getSqlState().getCode().startsWith("42"));
   }
 
   private static String truncateText(String text) {

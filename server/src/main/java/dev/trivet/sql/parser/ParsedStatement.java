@@ -10,14 +10,17 @@ public record ParsedStatement(Statement statement, String text, int tokenCount) 
     return 8 * characterCount + 256 * tokenCount;
   }
 
-  /** Returns the text for other users to see, which has no password. */
-  public String getRedactedText() {
+  /** Returns whether the statement's syntax has a password or credentials only in strings. */
+  public boolean takesSecrets() {
     return statement instanceof Statement.CreateUser
-            || statement instanceof Statement.AlterUser
-            || (statement instanceof Statement.Call call
-                && Set.of("backup", "restore", "export").contains(call.procedure().name()))
-        ? SqlParser.maskStrings(text)
-        : text;
+        || statement instanceof Statement.AlterUser
+        || (statement instanceof Statement.Call call
+            && Set.of("backup", "restore", "export").contains(call.procedure().name()));
+  }
+
+  /** Returns the text without comments, and with a mask in place of each string. */
+  public String maskStrings() {
+    return SqlParser.maskStrings(text);
   }
 
   public long estimateWorkingBytes() {
