@@ -1,6 +1,5 @@
 package dev.trivet.export;
 
-import dev.hardwood.AbstractOutputFile;
 import dev.hardwood.HardwoodContext;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ColumnBatch;
@@ -10,7 +9,6 @@ import dev.hardwood.writer.WriterConfig;
 import dev.trivet.io.external.ObjectStore;
 import dev.trivet.io.external.ObjectUpload;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -22,19 +20,13 @@ final class ParquetUpload {
   private static final int COMPRESSION_LEVEL = 1;
 
   private final ObjectUpload upload;
-  private final AbstractOutputFile output;
+  private final FooterRewriter output;
   private final ParquetFileWriter writer;
 
   ParquetUpload(ObjectStore store, String name, FileSchema schema, long rowGroupBytes)
       throws IOException {
     upload = store.beginUpload(name);
-    output =
-        new AbstractOutputFile(name) {
-          @Override
-          protected void doWrite(ByteBuffer data) {
-            upload.appendBytes(data);
-          }
-        };
+    output = new FooterRewriter(name, upload);
     WriterConfig config =
         WriterConfig.builder()
             .rowGroupBufferTargetBytes(rowGroupBytes)
@@ -48,9 +40,9 @@ final class ParquetUpload {
   }
 
   ExportedFiles finishFile() throws IOException {
-    writer.close();
+    long sizeBytes = output.closeWriter(writer);
     return new ExportedFiles(
-        List.of(upload.finishUpload()), writer.getFileMetaData().numRows(), output.length());
+        List.of(upload.finishUpload()), writer.getFileMetaData().numRows(), sizeBytes);
   }
 
   void abortFile() {

@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -163,6 +164,24 @@ class ExportTest extends ExportFixture {
                 "SELECT count(*), count(DISTINCT id) FROM '%s/*.parquet' WHERE note = repeat(md5(id::text), 40)"
                     .formatted(wide)))
         .containsExactly(ROW_COUNT + "|" + ROW_COUNT);
+  }
+
+  @Test
+  void duckDbFindsNanRowsByAFilter() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    StoreLocation location = locateDirectory("out");
+    executeSql(
+        "CREATE TABLE t AS SELECT id, v AS d, v::real AS r FROM (SELECT id, CASE id WHEN 500 THEN 'NaN' ELSE id::float8 END v FROM generate_series(1, 1000) id) s");
+    String counts = selectValue(createCall(location, "TABLE t"));
+    assertThat(Stream.of(listFiles(location)).mapToLong(File::length).sum())
+        .isEqualTo(parseCount(counts, SIZE_INDEX));
+    for (String filter : List.of("d > 5000", "r > 5000", "d = 'NaN'")) {
+      assertThat(
+              selectInDuckDb("SELECT id FROM '%s/*.parquet' WHERE %s".formatted(location, filter)))
+          .containsExactly("500");
+    }
+    runCommand(0, "load", "t", location);
+    getClient().assertRows("SELECT count(*) FROM t WHERE d = 'NaN'", "2");
   }
 
   @Test
