@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ public final class ExportWriter {
   private final ParquetColumns columns;
   private final ExecutorService thread = PlatformThreads.createExecutor("export", 1);
   private final long rowGroupBytes;
-  private CompletableFuture<Void> lastStep = CompletableFuture.completedFuture(null);
+  private Future<?> lastStep = CompletableFuture.completedFuture(null);
 
   // Only the steps use these, until the last one has ended.
   private final List<ExportedFiles> finishedFiles = new ArrayList<>();
@@ -101,6 +102,9 @@ public final class ExportWriter {
       Futures.await(lastStep);
       return ExportedFiles.mergeAll(finishedFiles);
     } finally {
+      Future<?> step = lastStep;
+      // The interruption of a thread in a stalled file system blocks.
+      Thread.startVirtualThread(() -> step.cancel(true));
       // The coordinator discards the upload if this fails too.
       var _ = CompletableFuture.runAsync(this::abortFile, thread);
       thread.shutdown();
@@ -119,7 +123,7 @@ public final class ExportWriter {
     Futures.checkInterrupted();
     Futures.await(lastStep);
     lastStep =
-        CompletableFuture.runAsync(
+        thread.submit(
             () -> {
               try {
                 step.run();
@@ -131,8 +135,7 @@ public final class ExportWriter {
                     ? new TrivetException(SqlState.SYSTEM_ERROR, error.getMessage(), error)
                     : error;
               }
-            },
-            thread);
+            });
   }
 
   private ParquetUpload openFile() throws IOException {

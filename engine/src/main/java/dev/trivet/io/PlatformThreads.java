@@ -1,6 +1,7 @@
 package dev.trivet.io;
 
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -21,5 +22,20 @@ public final class PlatformThreads {
             Thread.ofPlatform().name(threadName).daemon().factory());
     executor.allowCoreThreadTimeOut(true);
     return executor;
+  }
+
+  /**
+   * Cancels the queued tasks of {@code executor}, and interrupts the running ones. It returns at
+   * once, although the interruption of a thread in a stalled file system blocks.
+   */
+  public static void cancelTasks(ExecutorService executor) {
+    Thread.startVirtualThread(
+        () -> {
+          for (Runnable task : executor.shutdownNow()) {
+            if (task instanceof Future<?> future) {
+              future.cancel(false);
+            }
+          }
+        });
   }
 }

@@ -79,17 +79,30 @@ public record CatalogState(
    * @param marksRows whether its rows have {@link #getLabelId} in a hidden column; false before
    *     format 4
    * @param checksums of its rows, by table id; absent before format 5
+   * @param labelIdsByTable for each table that was restored from a cluster where another load had
+   *     committed the label, the id in its rows, or {@link ObjectIds#NONE} if they have none
    */
   public record LabelCommit(
       long version,
       LoadRecord load,
       List<Long> tableIds,
       boolean marksRows,
-      Map<Long, RowChecksum> checksums) {
+      Map<Long, RowChecksum> checksums,
+      Map<Long, Long> labelIdsByTable) {
+    public LabelCommit(
+        long version,
+        LoadRecord load,
+        List<Long> tableIds,
+        boolean marksRows,
+        Map<Long, RowChecksum> checksums) {
+      this(version, load, tableIds, marksRows, checksums, Map.of());
+    }
+
     public LabelCommit {
       // Snapshots of formats 1 and 2 have no tableIds.
       tableIds = Objects.requireNonNullElse(tableIds, List.of(load.tableId()));
       checksums = Map.copyOf(Objects.requireNonNullElse(checksums, Map.of()));
+      labelIdsByTable = Map.copyOf(Objects.requireNonNullElse(labelIdsByTable, Map.of()));
     }
 
     /**
@@ -100,13 +113,19 @@ public record CatalogState(
       return load.loadId();
     }
 
+    /** Returns the id of this label in the rows of a table, or {@link ObjectIds#NONE}. */
+    public long getRowLabelId(long tableId) {
+      return labelIdsByTable.getOrDefault(tableId, marksRows ? getLabelId() : ObjectIds.NONE);
+    }
+
     LabelCommit withTable(long tableId) {
       return new LabelCommit(
           version,
           load,
           Stream.concat(tableIds.stream(), Stream.of(tableId)).toList(),
           marksRows,
-          checksums);
+          checksums,
+          labelIdsByTable);
     }
 
     /**
@@ -118,14 +137,22 @@ public record CatalogState(
           load.withTableId(newIds.getOrDefault(load.tableId(), ObjectIds.NONE)),
           tableIds.stream().filter(newIds::containsKey).map(newIds::get).toList(),
           marksRows,
-          checksums.keySet().stream()
-              .filter(newIds::containsKey)
-              .collect(Collectors.toMap(newIds::get, checksums::get)));
+          mapKeys(checksums, newIds),
+          mapKeys(labelIdsByTable, newIds));
+    }
+
+    private static <T> Map<Long, T> mapKeys(Map<Long, T> values, Map<Long, Long> newIds) {
+      return values.keySet().stream()
+          .filter(newIds::containsKey)
+          .collect(Collectors.toMap(newIds::get, values::get));
     }
 
     LabelCommit addTablesOf(LabelCommit restored) {
-      if (getLabelId() != restored.getLabelId()) {
-        return this;
+      Map<Long, Long> labelIds = new HashMap<>(labelIdsByTable);
+      for (long tableId : restored.tableIds) {
+        if (restored.getRowLabelId(tableId) != getRowLabelId(tableId)) {
+          labelIds.put(tableId, restored.getRowLabelId(tableId));
+        }
       }
       Map<Long, RowChecksum> extended = new HashMap<>(checksums);
       extended.putAll(restored.checksums);
@@ -134,13 +161,14 @@ public record CatalogState(
           load,
           Stream.concat(tableIds.stream(), restored.tableIds.stream()).toList(),
           marksRows,
-          extended);
+          extended,
+          labelIds);
     }
 
     LabelCommit withChecksum(long tableId, RowChecksum checksum) {
       Map<Long, RowChecksum> extended = new HashMap<>(checksums);
       extended.put(tableId, checksum);
-      return new LabelCommit(version, load, tableIds, marksRows, extended);
+      return new LabelCommit(version, load, tableIds, marksRows, extended, labelIdsByTable);
     }
   }
 

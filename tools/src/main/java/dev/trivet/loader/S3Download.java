@@ -60,7 +60,7 @@ final class S3Download {
     String prefix = key.isEmpty() || key.endsWith("/") ? key : key + "/";
     Path argument =
         key.isEmpty() ? bucket : resolveKey(bucket, prefix.substring(0, prefix.length() - 1));
-    Optional<S3Object> single = key.equals(prefix) ? Optional.empty() : reader.findObject(key);
+    Optional<S3Object> single = key.equals(prefix) ? Optional.empty() : findObject(reader, key);
     // Some stores and writers have an empty object for each directory.
     NavigableMap<String, S3Object> listed = new TreeMap<>();
     if (single.isEmpty() || single.get().sizeBytes() == 0) {
@@ -157,6 +157,20 @@ final class S3Download {
           error);
     }
     listener.reportProgress(length);
+  }
+
+  /**
+   * A policy may allow only the keys below {@code key/}, and then hides whether {@code key} exists.
+   */
+  private static Optional<S3Object> findObject(S3Reader reader, String key) {
+    try {
+      return reader.findObject(key);
+    } catch (TrivetException error) {
+      if (S3Reader.isAccessDenied(error) && !listNames(reader, key + "/").isEmpty()) {
+        return Optional.empty();
+      }
+      throw error;
+    }
   }
 
   private static List<String> findNames(NavigableMap<String, S3Object> listed, String prefix) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -53,6 +54,21 @@ record DirectoryStore(Path root) implements ObjectStore {
                 Files.deleteIfExists(temporary);
               }
               syncDirectory(directory);
+              return path;
+            });
+  }
+
+  /**
+   * Syncs the file's directory. Its content and all ancestors were synced before it got its name.
+   */
+  @Override
+  public void syncObject(String name) {
+    var _ =
+        runOperation(
+            "sync",
+            name,
+            path -> {
+              syncDirectory(Objects.requireNonNull(path.getParent()));
               return path;
             });
   }
@@ -98,8 +114,10 @@ record DirectoryStore(Path root) implements ObjectStore {
 
   @Override
   public void discardUploads(String namePrefix) {
-    listFiles("").stream()
-        .filter(name -> name.startsWith("." + namePrefix) && name.endsWith(TEMPORARY_SUFFIX))
+    listFiles(
+            "",
+            name -> name.startsWith("." + namePrefix) && name.endsWith(TEMPORARY_SUFFIX),
+            Integer.MAX_VALUE)
         .forEach(this::deleteObject);
   }
 
@@ -124,25 +142,29 @@ record DirectoryStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public List<String> listObjects(String directory) {
-    return listFiles(directory).stream()
-        .filter(name -> !name.endsWith(TEMPORARY_SUFFIX))
-        .sorted()
-        .toList();
+  public List<String> listObjects(String directory, Predicate<String> filter, int maxCount) {
+    return listFiles(directory, filter.and(name -> !name.endsWith(TEMPORARY_SUFFIX)), maxCount);
   }
 
   @Override
   public void deleteObject(String name) {
-    var _ = runOperation("delete", name, Files::deleteIfExists);
+    if (runOperation("delete", name, Files::deleteIfExists)) {
+      syncObject(name);
+    }
   }
 
-  private List<String> listFiles(String directory) {
+  private List<String> listFiles(String directory, Predicate<String> filter, int maxCount) {
     return runOperation(
         "list",
         directory,
         path -> {
           try (Stream<Path> paths = Files.notExists(path) ? Stream.empty() : Files.list(path)) {
-            return paths.map(file -> file.getFileName().toString()).toList();
+            return paths
+                .map(file -> file.getFileName().toString())
+                .filter(filter)
+                .limit(maxCount)
+                .sorted()
+                .toList();
           }
         });
   }

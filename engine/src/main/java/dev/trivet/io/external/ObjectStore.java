@@ -3,14 +3,19 @@ package dev.trivet.io.external;
 import java.io.InputStream;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /**
  * Named byte strings, such as {@code data/17/3}. Failures are UNDEFINED_FILE or IO_ERROR. A call
- * may block its carrier thread. Thread-safe.
+ * may block its carrier thread, and ends if that is interrupted, unless a file system has stalled.
+ * Thread-safe.
  */
 public interface ObjectStore {
   /** Sets an object to the {@code length} bytes of {@code content}, atomically and durably. */
   void writeObject(String name, long length, InputStream content);
+
+  /** Makes a visible object durable. Its writer may have died within {@link #writeObject}. */
+  void syncObject(String name);
 
   /** Returns the heap that {@link #writeObject} needs for {@code length} bytes. */
   long getWriteBufferBytes(long length);
@@ -33,9 +38,16 @@ public interface ObjectStore {
   /** Returns nothing if the object does not exist. */
   OptionalLong findSize(String name);
 
-  /** Returns the sorted names, without {@code directory}, of its objects. The root is "". */
-  List<String> listObjects(String directory);
+  /**
+   * Returns the sorted names, without {@code directory}, of any {@code maxCount} of its objects
+   * that pass {@code filter}. The root is "". No other name is kept in memory.
+   */
+  List<String> listObjects(String directory, Predicate<String> filter, int maxCount);
 
-  /** Deletes an object if it exists. */
+  default List<String> listObjects(String directory) {
+    return listObjects(directory, _ -> true, Integer.MAX_VALUE);
+  }
+
+  /** Deletes an object if it exists, durably. */
   void deleteObject(String name);
 }

@@ -3,7 +3,6 @@ package dev.trivet.io.external;
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.Credentials;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
-import com.github.davidmoten.aws.lw.client.MaxAttemptsExceededException;
 import com.github.davidmoten.aws.lw.client.Request;
 import com.github.davidmoten.aws.lw.client.Response;
 import com.github.davidmoten.aws.lw.client.ServiceException;
@@ -12,14 +11,18 @@ import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
+import java.net.HttpURLConnection;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests for the names below a prefix of an S3 bucket, and repeats one after a transient
@@ -62,7 +65,10 @@ final class S3Client {
                 token == null
                     ? Credentials.of(accessKey, secretKey)
                     : Credentials.of(accessKey, secretKey, token))
-            .baseUrlFactory((_, _) -> endpoint.endsWith("/") ? endpoint : endpoint + "/")
+            .baseUrlFactory((_, _) -> removeDefaultPort(endpoint))
+            .httpClient(new S3Transport())
+            .retryMaxAttempts(1)
+            .retryException(_ -> false)
             .build();
   }
 
@@ -73,13 +79,11 @@ final class S3Client {
         .header("Content-Type", "application/octet-stream");
   }
 
+  /** Runs {@code operation}, which sends one idempotent request, with {@link S3Retry}. */
   <T> T runOperation(String verb, String name, Supplier<T> operation) {
     try {
-      return operation.get();
-    } catch (ServiceException
-        | MaxAttemptsExceededException
-        | UncheckedIOException
-        | XmlParseException e) {
+      return S3Retry.callWithRetries(operation);
+    } catch (ServiceException | UncheckedIOException | XmlParseException e) {
       throw new TrivetException(
           e instanceof ServiceException refusal && refusal.statusCode() == NOT_FOUND
               ? SqlState.UNDEFINED_FILE
@@ -97,40 +101,32 @@ final class S3Client {
 
   /** Returns a listing request for the names that start with {@code namePrefix}. */
   Request createListRequest(String namePrefix) {
-    return client.path(bucket).query("prefix", prefix + namePrefix);
+    return client.path(bucket).query("prefix", prefix + namePrefix).query("encoding-type", "url");
   }
 
-  /** Returns the name of an entry in a listing. */
-  String getName(XmlElement entry) {
-    return entry.content("Key").substring(prefix.length());
+  /** Returns the name of an entry in a listing. Not every store encodes the keys as requested. */
+  String getName(XmlElement page, XmlElement entry) {
+    String key = entry.content("Key");
+    boolean isEncoded =
+        page.childrenWithName("EncodingType").stream()
+            .anyMatch(type -> type.content().equals("url"));
+    return (isEncoded ? URLDecoder.decode(key, StandardCharsets.UTF_8) : key)
+        .substring(prefix.length());
   }
 
-  /** Returns the objects whose names start with {@code namePrefix}. */
-  List<S3Object> listObjects(String namePrefix) {
-    return runOperation(
-        "list",
-        namePrefix,
-        () -> {
-          List<S3Object> objects = new ArrayList<>();
-          List<XmlElement> tokens = List.of();
-          do {
-            Request request = createListRequest(namePrefix).query("list-type", "2");
-            tokens.forEach(token -> request.query("continuation-token", token.content()));
-            XmlElement page = request.responseAsXml();
-            for (XmlElement entry : page.childrenWithName("Contents")) {
-              objects.add(
-                  new S3Object(
-                      getName(entry),
-                      Long.parseLong(entry.content("Size")),
-                      entry.content("ETag")));
-            }
-            tokens =
-                page.content("IsTruncated").equals("true")
-                    ? page.childrenWithName("NextContinuationToken")
-                    : List.of();
-          } while (!tokens.isEmpty());
-          return objects;
-        });
+  /** Returns the objects whose names start with {@code namePrefix}. It fetches pages lazily. */
+  Stream<S3Object> streamObjects(String namePrefix) {
+    return Stream.iterate(
+            fetchPage(namePrefix, null), Objects::nonNull, page -> fetchNextPage(namePrefix, page))
+        .flatMap(
+            page ->
+                page.childrenWithName("Contents").stream()
+                    .map(
+                        entry ->
+                            new S3Object(
+                                getName(page, entry),
+                                Long.parseLong(entry.content("Size").strip()),
+                                entry.content("ETag").strip())));
   }
 
   Optional<S3Object> findObject(String name) {
@@ -155,11 +151,40 @@ final class S3Client {
         .header("Range", "bytes=" + offset + "-" + (offset + length - 1));
   }
 
+  /** The JDK omits a default port from the Host header, which the signature covers. */
+  static String removeDefaultPort(String endpoint) {
+    return endpoint.replaceFirst("^(http://.*):0*80/?$|^(https://.*):0*443/?$", "$1$2");
+  }
+
+  /** Keeps the whitespace of keys. S3 may report a failure in a response of status 200. */
+  static XmlElement receiveXml(Request request) {
+    String text = request.responseAsUtf8();
+    XmlElement root = XmlElement.parse(text, /* ignoreLeadingAndTrailingWhitespace= */ false);
+    if (root.name().equals("Error")) {
+      throw new ServiceException(HttpURLConnection.HTTP_OK, text);
+    }
+    return root;
+  }
+
   static Response requireSuccess(Response response) {
     if (!response.isOk()) {
       throw new ServiceException(response.statusCode(), response.contentUtf8());
     }
     return response;
+  }
+
+  private XmlElement fetchPage(String namePrefix, @Nullable String token) {
+    Request request = createListRequest(namePrefix).query("list-type", "2");
+    if (token != null) {
+      request.query("continuation-token", token);
+    }
+    return runOperation("list", namePrefix, () -> receiveXml(request));
+  }
+
+  private @Nullable XmlElement fetchNextPage(String namePrefix, XmlElement page) {
+    return page.content("IsTruncated").strip().equals("true")
+        ? fetchPage(namePrefix, page.content("NextContinuationToken"))
+        : null;
   }
 
   /** The other elements of an error's body may repeat the access key and the session token. */

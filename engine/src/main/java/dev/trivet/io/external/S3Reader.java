@@ -32,7 +32,8 @@ public final class S3Reader {
 
   /** Returns the objects whose names start with {@code namePrefix}, without directory markers. */
   public List<S3Object> listObjects(String namePrefix) {
-    return client.listObjects(namePrefix).stream()
+    return client
+        .streamObjects(namePrefix)
         .filter(object -> object.sizeBytes() > 0 || !object.name().endsWith("/"))
         .toList();
   }

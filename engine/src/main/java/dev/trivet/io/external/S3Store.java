@@ -2,18 +2,21 @@ package dev.trivet.io.external;
 
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Response;
-import com.github.davidmoten.aws.lw.client.ServiceException;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.github.davidmoten.aws.lw.client.xml.builder.Xml;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 
 /** Objects below a prefix of an S3 bucket. */
 final class S3Store implements ObjectStore {
@@ -33,18 +36,21 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void writeObject(String name, long length, InputStream content) {
+    if (length > MIN_PART_BYTES) {
+      uploadParts(name, length, content);
+      return;
+    }
+    byte[] body = readPart(content, length);
     var _ =
         client.runOperation(
             "write",
             name,
-            () ->
-                length <= MIN_PART_BYTES
-                    ? client
-                        .createRequest(name, HttpMethod.PUT)
-                        .requestBody(readPart(content, length))
-                        .responseAsBytes()
-                    : uploadParts(name, length, content));
+            () -> client.createRequest(name, HttpMethod.PUT).requestBody(body).responseAsBytes());
   }
+
+  /** S3 shows only durable objects. */
+  @Override
+  public void syncObject(String name) {}
 
   @Override
   public ObjectUpload beginUpload(String name) {
@@ -68,23 +74,28 @@ final class S3Store implements ObjectStore {
           .element("ETag")
           .content(receipt.partTags().get(index));
     }
-    var _ =
-        client.runOperation(
-            "write",
-            receipt.name(),
-            () -> {
-              XmlElement result =
-                  client
-                      .createRequest(receipt.name(), HttpMethod.POST)
-                      .query("uploadId", receipt.uploadId())
-                      .requestBody(parts.toString())
-                      .responseAsXml();
-              // S3 reports a failure of this request in the body of a successful response.
-              if (result.name().equals("Error")) {
-                throw new ServiceException(200, result.toString());
-              }
-              return result;
-            });
+    AtomicInteger attemptCount = new AtomicInteger();
+    try {
+      var _ =
+          client.runOperation(
+              "write",
+              receipt.name(),
+              () -> {
+                attemptCount.incrementAndGet();
+                return S3Client.receiveXml(
+                    client
+                        .createRequest(receipt.name(), HttpMethod.POST)
+                        .query("uploadId", receipt.uploadId())
+                        .requestBody(parts.toString()));
+              });
+    } catch (TrivetException e) {
+      // The upload is gone if an attempt whose response was lost has completed it.
+      if (e.getSqlState() != SqlState.UNDEFINED_FILE
+          || attemptCount.get() == 1
+          || findSize(receipt.name()).isEmpty()) {
+        throw e;
+      }
+    }
   }
 
   /** Each listing starts from the beginning, because the uploads of the previous one are gone. */
@@ -97,9 +108,9 @@ final class S3Store implements ObjectStore {
           client.runOperation(
               "list the uploads of",
               namePrefix,
-              () -> client.createListRequest(namePrefix).query("uploads").responseAsXml());
+              () -> S3Client.receiveXml(client.createListRequest(namePrefix).query("uploads")));
       for (XmlElement upload : page.childrenWithName("Upload")) {
-        String name = client.getName(upload);
+        String name = client.getName(page, upload);
         String uploadId = upload.content("UploadId");
         if (!name.contains("/") && abortedIds.add(uploadId)) {
           S3Upload.abortUpload(client, name, uploadId);
@@ -135,11 +146,13 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public List<String> listObjects(String directory) {
+  public List<String> listObjects(String directory, Predicate<String> filter, int maxCount) {
     String namePrefix = directory.isEmpty() ? "" : directory + "/";
-    return client.listObjects(namePrefix).stream()
+    return client
+        .streamObjects(namePrefix)
         .map(object -> object.name().substring(namePrefix.length()))
-        .filter(name -> !name.isEmpty())
+        .filter(name -> !name.isEmpty() && filter.test(name))
+        .limit(maxCount)
         .sorted()
         .toList();
   }
@@ -151,18 +164,19 @@ final class S3Store implements ObjectStore {
             "delete", name, () -> client.createRequest(name, HttpMethod.DELETE).responseAsBytes());
   }
 
-  private ObjectUpload.Receipt uploadParts(String name, long length, InputStream content) {
+  private void uploadParts(String name, long length, InputStream content) {
     S3Upload upload = new S3Upload(client, name, Math.toIntExact(getPartBytes(length)));
     try {
       for (long offset = 0; offset < length; offset += COPY_BYTES) {
         upload.appendBytes(
             ByteBuffer.wrap(readPart(content, Math.min(COPY_BYTES, length - offset))));
       }
-      ObjectUpload.Receipt receipt = upload.finishUpload();
-      publishUpload(receipt);
-      return receipt;
+      publishUpload(upload.finishUpload());
     } catch (RuntimeException e) {
-      upload.abortUpload();
+      // This thread may be interrupted, and the store may be stalled.
+      var _ =
+          CompletableFuture.runAsync(
+              upload::abortUpload, Thread.ofPlatform().name("s3-abort").daemon()::start);
       throw e;
     }
   }
@@ -177,7 +191,7 @@ final class S3Store implements ObjectStore {
       new DataInputStream(content).readFully(part);
       return part;
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new TrivetException(SqlState.IO_ERROR, "could not read an object's content: " + e, e);
     }
   }
 }

@@ -24,10 +24,7 @@ final class S3Upload implements ObjectUpload {
             "write",
             name,
             () ->
-                client
-                    .createRequest(name, HttpMethod.POST)
-                    .query("uploads")
-                    .responseAsXml()
+                S3Client.receiveXml(client.createRequest(name, HttpMethod.POST).query("uploads"))
                     .content("UploadId"));
   }
 

@@ -15,9 +15,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -25,10 +24,10 @@ import java.util.function.Function;
 final class ArchiveReader implements SectionReader {
   private final SectionArchive archive;
   private final ObjectStore store;
-  private final Executor executor;
+  private final ExecutorService executor;
   private final Map<SectionLocation, SectionObject> objects = new ConcurrentHashMap<>();
 
-  ArchiveReader(SectionArchive archive, Executor executor) {
+  ArchiveReader(SectionArchive archive, ExecutorService executor) {
     this.archive = archive;
     this.executor = executor;
     store = archive.location().openStore();
@@ -81,7 +80,7 @@ final class ArchiveReader implements SectionReader {
   private <T> T readObject(SectionLocation location, Function<String, T> reader) {
     String name = archive.getObjectName(location);
     try {
-      return Futures.await(CompletableFuture.supplyAsync(() -> reader.apply(name), executor));
+      return Futures.await(executor.submit(() -> reader.apply(name)));
     } catch (TrivetException e) {
       throw e.getSqlState() != SqlState.DATA_CORRUPTED
           ? e

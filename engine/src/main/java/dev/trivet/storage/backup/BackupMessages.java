@@ -8,6 +8,7 @@ import dev.trivet.storage.table.TableVersion;
 import dev.trivet.storage.write.LoadTarget;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.List;
+import java.util.UUID;
 
 /** The requests by which a coordinator has workers write or read a backup. */
 public final class BackupMessages {
@@ -22,15 +23,25 @@ public final class BackupMessages {
     }
   }
 
+  /** Names the requests of one attempt at a backup, or at a load of a restore. */
+  public record TransferId(String coordinatorId, UUID attemptId) {}
+
+  /** Ends the requests of {@code transferId}, also those that arrive later. */
+  @MessageId("backup.cancel_transfer")
+  public record CancelTransfer(TransferId transferId) implements Request<Void> {}
+
   /**
-   * Copies those of {@code sections} that the archive lacks. Idempotent.
+   * Copies those of {@code sections} of which the archive has no intact copy. Idempotent.
    *
    * @param markerName an object that exists while the backup runs. A worker that does not see it
    *     has another directory of the same name.
    */
   @MessageId("backup.write_sections")
   public record WriteSections(
-      SectionArchive archive, String markerName, List<SectionLocation> sections)
+      TransferId transferId,
+      SectionArchive archive,
+      String markerName,
+      List<SectionLocation> sections)
       implements Request<CopyCounts> {}
 
   /** The sections that a backup has written, and those that an earlier one had. */
@@ -50,6 +61,10 @@ public final class BackupMessages {
    */
   @MessageId("backup.restore_rows")
   public record RestoreRows(
-      SectionArchive archive, TableVersion source, List<Integer> buckets, LoadTarget target)
+      TransferId transferId,
+      SectionArchive archive,
+      TableVersion source,
+      List<Integer> buckets,
+      LoadTarget target)
       implements Request<WriteSummary> {}
 }

@@ -3,7 +3,6 @@ package dev.trivet.storage.backup;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.Sizing;
@@ -23,11 +22,11 @@ import dev.trivet.storage.scan.TableScan;
 import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** Serves the requests of {@link BackupMessages}. */
@@ -41,8 +40,7 @@ public final class BackupService {
   private final WriteMemory writeMemory;
   private final Sizing sizing;
 
-  /** Has platform threads, so that a stalled network file system occupies no carrier thread. */
-  private final Executor executor;
+  private final RunningTransfers transfers;
 
   public BackupService(
       Transport transport,
@@ -55,37 +53,48 @@ public final class BackupService {
     this.replicas = replicas;
     this.writeMemory = writeMemory;
     this.sizing = sizing;
-    executor = PlatformThreads.createExecutor("backup", TRANSFERS_PER_LANE * sizing.laneCount());
+    transfers = new RunningTransfers(transport);
   }
 
   public CopyCounts writeSections(WriteSections request) {
     ObjectStore store = request.archive().location().openStore();
-    List<CompletableFuture<CopyCounts>> copies =
-        request.sections().stream()
-            .map(
-                section ->
-                    CompletableFuture.supplyAsync(
-                        () -> writeSection(request, store, section), executor))
-            .toList();
+    ExecutorService storeThreads = createStoreThreads();
     try {
-      return Futures.awaitAll(copies).stream().reduce(CopyCounts.NONE, CopyCounts::addCounts);
+      return transfers
+          .runTasks(
+              request.transferId(),
+              request.sections(),
+              section -> writeSection(request, store, section),
+              storeThreads)
+          .stream()
+          .reduce(CopyCounts.NONE, CopyCounts::addCounts);
     } finally {
-      copies.forEach(copy -> copy.cancel(false));
+      PlatformThreads.cancelTasks(storeThreads);
     }
   }
 
   public WriteSummary restoreRows(RestoreRows request) {
     Queue<Integer> buckets = new ConcurrentLinkedQueue<>(request.buckets());
+    ExecutorService storeThreads = createStoreThreads();
+    ExecutorService lanes = Executors.newVirtualThreadPerTaskExecutor();
     try {
       return WriteSummary.mergeAll(
           request.target(),
-          Futures.awaitAll(
-              IntStream.range(0, Math.min(sizing.laneCount(), buckets.size()))
-                  .mapToObj(_ -> Futures.supplyAsync(() -> restoreBuckets(request, buckets)))
-                  .toList()));
+          transfers.runTasks(
+              request.transferId(),
+              IntStream.range(0, Math.min(sizing.laneCount(), buckets.size())).boxed().toList(),
+              _ -> restoreBuckets(request, buckets, storeThreads),
+              lanes));
     } finally {
       buckets.clear();
+      PlatformThreads.cancelTasks(lanes);
+      PlatformThreads.cancelTasks(storeThreads);
     }
+  }
+
+  /** A stalled store occupies neither a carrier thread nor the threads of another request. */
+  private ExecutorService createStoreThreads() {
+    return PlatformThreads.createExecutor("backup", TRANSFERS_PER_LANE * sizing.laneCount());
   }
 
   private CopyCounts writeSection(
@@ -102,10 +111,16 @@ public final class BackupService {
               .formatted(
                   transport.getNodeId(), request.archive().location(), request.markerName()));
     }
-    if (store.findSize(name).equals(OptionalLong.of(length))) {
+    int runBytes = resources.store().getRequestBytes();
+    AtomicBoolean isReused = new AtomicBoolean();
+    // A store's client copies what it reads.
+    writeMemory.runWithMemory(
+        2L * Math.min(runBytes, length),
+        () -> isReused.set(object.isStoredIntact(store, name, runBytes)));
+    if (isReused.get()) {
+      store.syncObject(name);
       return new CopyCounts(0, 0, length);
     }
-    int runBytes = resources.store().getRequestBytes();
     writeMemory.runWithMemory(
         runBytes + store.getWriteBufferBytes(length),
         () ->
@@ -117,13 +132,15 @@ public final class BackupService {
     return new CopyCounts(1, length, 0);
   }
 
-  private WriteSummary restoreBuckets(RestoreRows request, Queue<Integer> buckets) {
-    LoadWriter writer = new LoadWriter(transport, request.target(), sizing.getLoadBufferBytes());
+  private WriteSummary restoreBuckets(
+      RestoreRows request, Queue<Integer> buckets, ExecutorService storeThreads) {
+    LoadWriter writer =
+        LoadWriter.createForStoredRows(transport, request.target(), sizing.getLoadBufferBytes());
     writeMemory.runWithMemory(
         writer.getRetainedBytes(),
         () -> {
           for (Integer bucket; (bucket = buckets.poll()) != null; ) {
-            try (TableScan scan = openScan(request, bucket)) {
+            try (TableScan scan = openScan(request, bucket, storeThreads)) {
               for (Batch batch; (batch = scan.read()) != null; ) {
                 writer.accept(batch);
               }
@@ -134,7 +151,7 @@ public final class BackupService {
     return writer.getSummary();
   }
 
-  private TableScan openScan(RestoreRows request, int bucket) {
+  private TableScan openScan(RestoreRows request, int bucket, ExecutorService storeThreads) {
     int[] columns = IntStream.range(0, request.target().layout().columns().size()).toArray();
     return TableScan.open(
         new ScanRequest(
@@ -146,6 +163,8 @@ public final class BackupService {
             Batch.DEFAULT_ROW_COUNT,
             false,
             BackgroundAccounts.createForLoads()),
-        resources.withReader(new ArchiveReader(request.archive(), executor)).withNewDeletions());
+        resources
+            .withReader(new ArchiveReader(request.archive(), storeThreads))
+            .withNewDeletions());
   }
 }

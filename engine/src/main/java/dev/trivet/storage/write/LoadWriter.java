@@ -69,6 +69,7 @@ public final class LoadWriter implements BatchSink {
   private long bufferedBytes;
   private boolean isFinished;
   private boolean namesUnreachableWorkers = true;
+  private boolean limitsRowBytes = true;
 
   /** Creates a writer that sends its rows whenever they take {@code bufferBytes} of memory. */
   public LoadWriter(Transport transport, LoadTarget target, long bufferBytes) {
@@ -88,6 +89,14 @@ public final class LoadWriter implements BatchSink {
       Transport transport, LoadTarget target, long bufferBytes) {
     LoadWriter writer = new LoadWriter(transport, target, bufferBytes);
     writer.namesUnreachableWorkers = false;
+    return writer;
+  }
+
+  /** Accepts a stored row of any size: added columns may have widened it beyond the limit. */
+  public static LoadWriter createForStoredRows(
+      Transport transport, LoadTarget target, long bufferBytes) {
+    LoadWriter writer = new LoadWriter(transport, target, bufferBytes);
+    writer.limitsRowBytes = false;
     return writer;
   }
 
@@ -210,7 +219,7 @@ public final class LoadWriter implements BatchSink {
   }
 
   private void sendBatch(int bucket, BatchSummary summary, byte[] bytes) {
-    if (bytes.length > MAX_ROW_BYTES) {
+    if (limitsRowBytes && bytes.length > MAX_ROW_BYTES) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a row of table \"%s\" has %d bytes, which exceeds the limit of %d"

@@ -16,6 +16,7 @@ import dev.trivet.io.external.StoreLocation;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.backup.BackupMessages.CopyCounts;
 import dev.trivet.storage.backup.BackupMessages.SectionArchive;
+import dev.trivet.storage.backup.BackupMessages.TransferId;
 import dev.trivet.storage.backup.BackupMessages.WriteSections;
 import dev.trivet.storage.repair.SectionLocation;
 import java.util.ArrayDeque;
@@ -71,13 +72,15 @@ public final class BackupWriter {
     archive = new SectionArchive(location, manifest.clusterId());
   }
 
-  public CopyCounts writeBackup() {
+  /** {@code sequence} is from {@link ManifestStore#findNextSequence}, before the snapshot. */
+  public CopyCounts writeBackup(long sequence) {
     snapshot.checkNotBehind();
 
     ManifestStore manifests = new ManifestStore(archive.location());
-    String name = manifests.beginBackup();
+    String name = manifests.beginBackup(sequence, manifest.commitMicros());
     try {
-      WorkerRetry.runWithRetries(() -> copySections(ManifestStore.getMarkerName(name)));
+      WorkerRetry.runWithRetries(
+          transport, membership, id -> copySections(id, ManifestStore.getMarkerName(name)));
       manifests.writeManifest(name, manifest);
     } finally {
       manifests.endBackup(name);
@@ -105,7 +108,7 @@ public final class BackupWriter {
   }
 
   /** Copies the sections that no earlier attempt has, from where they are now. */
-  private void copySections(String markerName) {
+  private void copySections(TransferId id, String markerName) {
     try (LatestReplicas replicas = new LatestReplicas(transactions)) {
       CatalogState state = replicas.followMoves(snapshot).getState();
       List<PendingSection> sections =
@@ -128,7 +131,7 @@ public final class BackupWriter {
               .map(
                   queue ->
                       CompletableFuture.runAsync(
-                              () -> drainQueue(queue.getKey(), queue.getValue(), markerName),
+                              () -> drainQueue(queue.getKey(), queue.getValue(), id, markerName),
                               Thread::startVirtualThread)
                           .exceptionally(
                               error -> {
@@ -149,7 +152,8 @@ public final class BackupWriter {
     }
   }
 
-  private void drainQueue(String nodeId, Queue<PendingSection> queue, String markerName) {
+  private void drainQueue(
+      String nodeId, Queue<PendingSection> queue, TransferId id, String markerName) {
     WorkerStatus worker =
         membership
             .findWorker(nodeId)
@@ -162,6 +166,7 @@ public final class BackupWriter {
       List<PendingSection> batch = takeSections(queue, worker);
       WriteSections request =
           new WriteSections(
+              id,
               archive,
               markerName,
               batch.stream().map(section -> section.location.preferNode(nodeId)).toList());

@@ -13,6 +13,7 @@ import dev.trivet.io.external.StoreLocation;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.backup.BackupMessages.RestoreRows;
 import dev.trivet.storage.backup.BackupMessages.SectionArchive;
+import dev.trivet.storage.backup.BackupMessages.TransferId;
 import dev.trivet.storage.table.Groups;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
@@ -45,10 +46,12 @@ public record TableRestorer(
     for (List<StoredLoad> loads :
         Groups.cutByWeight(rows.loads(), StoredLoad::storedBytes, (long) maxBytes)) {
       WorkerRetry.runWithRetries(
-          () -> {
+          transport,
+          membership,
+          id -> {
             Load load = transaction.beginLoadWithLabels(tableId, source.name(), source.layout());
             try {
-              load.finish(writeRows(rows.withLoads(loads), load.getTarget()));
+              load.finish(writeRows(id, rows.withLoads(loads), load.getTarget()));
             } catch (TrivetException e) {
               transaction.abortLoad(load);
               throw e;
@@ -57,7 +60,7 @@ public record TableRestorer(
     }
   }
 
-  private WriteSummary writeRows(TableVersion source, LoadTarget target) {
+  private WriteSummary writeRows(TransferId id, TableVersion source, LoadTarget target) {
     List<String> nodeIds = target.replicaMap().nodeIds();
     SectionArchive archive = new SectionArchive(location, backup.clusterId());
     Map<String, RestoreRows> requests = new HashMap<>();
@@ -73,7 +76,7 @@ public record TableRestorer(
       requests
           .computeIfAbsent(
               nodeIds.get(index % nodeIds.size()),
-              _ -> new RestoreRows(archive, source, new ArrayList<>(), target))
+              _ -> new RestoreRows(id, archive, source, new ArrayList<>(), target))
           .buckets()
           .add(buckets[index]);
     }

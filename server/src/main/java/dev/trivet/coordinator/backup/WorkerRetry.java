@@ -2,10 +2,17 @@ package dev.trivet.coordinator.backup;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
+import dev.trivet.io.network.Transport;
+import dev.trivet.storage.backup.BackupMessages.CancelTransfer;
+import dev.trivet.storage.backup.BackupMessages.TransferId;
 import java.time.Duration;
 import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,12 +31,19 @@ final class WorkerRetry {
 
   private WorkerRetry() {}
 
-  static void runWithRetries(Runnable step) {
+  /** Has the workers end the requests of each attempt that fails or is canceled. */
+  static void runWithRetries(
+      Transport transport, Membership membership, Consumer<TransferId> step) {
     for (int attempt = 1; ; attempt++) {
+      TransferId id = new TransferId(transport.getNodeId(), UUID.randomUUID());
       try {
-        step.run();
+        step.accept(id);
         return;
       } catch (TrivetException e) {
+        var _ =
+            transport.callAll(
+                membership.getWorkers().stream().map(WorkerStatus::getNodeId).toList(),
+                new CancelTransfer(id));
         Futures.checkInterrupted();
         // A worker that is failing may report any error, so each is repeated once.
         if (attempt == MAX_ATTEMPT_COUNT

@@ -38,9 +38,12 @@ public final class ExportCommitter implements AutoCloseable {
   private final String markerName = ExportTarget.MARKER_PREFIX + UUID.randomUUID();
   private final ExecutorService thread = PlatformThreads.createExecutor("export-commit", 1);
 
+  private volatile boolean isCommitted;
+  private volatile boolean isClosed;
+
   // Only the steps use these.
   private boolean hasMarker;
-  private boolean hasUncommittedFiles;
+  private boolean isClaimed;
   private List<Receipt> publishedFiles = List.of();
 
   /** Performs no I/O. */
@@ -53,36 +56,40 @@ public final class ExportCommitter implements AutoCloseable {
    * Returns the marker's name. Of two exports that claim one destination at once, both may fail.
    */
   public String claimDestination() {
-    Futures.await(
-        CompletableFuture.runAsync(
-            () -> {
-              checkEmpty();
-              hasMarker = true;
-              writeEmptyObject(markerName);
-              checkEmpty();
-              hasUncommittedFiles = true;
-            },
-            thread));
+    runStep(
+        () -> {
+          checkEmpty();
+          hasMarker = true;
+          writeEmptyObject(markerName);
+          checkEmpty();
+          isClaimed = true;
+        });
     return markerName;
   }
 
   public void commitFiles(ExportedFiles files) {
-    Futures.await(
-        CompletableFuture.runAsync(
-            () -> {
-              publishedFiles = files.receipts();
-              runForAll(publishedFiles, store::publishUpload);
-              writeEmptyObject(SUCCESS_NAME);
-              hasUncommittedFiles = false;
-              discardUploads();
-              deleteMarker();
-            },
-            thread));
+    runStep(
+        () -> {
+          publishedFiles = files.receipts();
+          runForAll(
+              publishedFiles,
+              file -> {
+                if (!isClosed) {
+                  store.publishUpload(file);
+                }
+              });
+          discardUploads();
+        });
+    runStep(() -> writeEmptyObject(SUCCESS_NAME));
+    runStep(this::deleteMarker);
+    // Only the statement's thread knows whether its client gets an error.
+    isCommitted = true;
   }
 
   /** Unless the files are committed, leaves the destination empty. */
   @Override
   public void close() {
+    isClosed = true;
     CompletableFuture<Void> cleanup =
         CompletableFuture.runAsync(this::deleteRemnants, thread)
             .exceptionally(
@@ -97,9 +104,15 @@ public final class ExportCommitter implements AutoCloseable {
     }
   }
 
+  /** A cancellation does not interrupt {@code step}, whose requests would still take effect. */
+  private void runStep(Runnable step) {
+    Futures.checkInterrupted();
+    Futures.await(CompletableFuture.runAsync(step, thread));
+  }
+
   private void checkEmpty() {
     Optional<String> other =
-        store.listObjects("").stream().filter(name -> !name.equals(markerName)).findFirst();
+        store.listObjects("", name -> !name.equals(markerName), 1).stream().findFirst();
     if (other.isPresent()) {
       throw new TrivetException(
           SqlState.DUPLICATE_FILE,
@@ -114,7 +127,11 @@ public final class ExportCommitter implements AutoCloseable {
   }
 
   private void deleteRemnants() {
-    if (hasUncommittedFiles) {
+    if (isClaimed && !isCommitted) {
+      if (!hasMarker) {
+        hasMarker = true;
+        writeEmptyObject(markerName);
+      }
       discardUploads();
       store.deleteObject(SUCCESS_NAME);
       runForAll(publishedFiles, file -> store.deleteObject(file.name()));

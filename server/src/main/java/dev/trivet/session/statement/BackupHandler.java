@@ -4,6 +4,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Retention;
 import dev.trivet.columnar.DataType;
 import dev.trivet.coordinator.backup.BackupWriter;
+import dev.trivet.coordinator.backup.ManifestStore;
 import dev.trivet.io.external.StoreLocation;
 import dev.trivet.session.Services;
 import dev.trivet.session.StatementContext;
@@ -39,6 +40,7 @@ record BackupHandler(Statement.Call call) implements StatementHandler {
     StoreLocation location = StoreArguments.bindArguments(call, context, null).location();
     Services services = context.getSession().getServices();
     record.publishRedacted();
+    long sequence = new ManifestStore(location).findNextSequence();
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       BackupMessages.CopyCounts counts =
           new BackupWriter(
@@ -47,7 +49,7 @@ record BackupHandler(Statement.Call call) implements StatementHandler {
                   services.transactions(),
                   snapshot,
                   location)
-              .writeBackup();
+              .writeBackup(sequence);
       Instant time = Retention.toInstant(snapshot.getState().retention().commitMicros());
       return Result.ofStrings(
           "CALL",

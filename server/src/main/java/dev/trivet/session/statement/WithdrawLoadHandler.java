@@ -1,6 +1,7 @@
 package dev.trivet.session.statement;
 
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
@@ -28,13 +29,15 @@ record WithdrawLoadHandler(Statement.Call call) implements StatementHandler {
     context.getSnapshot().checkNotBehind();
     RowChangeCommands changes = new RowChangeCommands(context, record);
     Transaction transaction = context.beginWrite("trivet.withdraw_load");
-    CatalogState.LabelCommit label = getLabel(bindLabel(context), context);
+    String name = bindLabel(context);
+    CatalogState.LabelCommit label = getLabel(name, context);
     for (Table table : context.getSnapshot().getTables()) {
-      if (label.tableIds().contains(table.id())) {
+      // Up to catalog format 6, a refresh could record the state of its view under a label.
+      if (label.tableIds().contains(table.id()) && !table.isInternal()) {
+        long labelId = getRowLabelId(name, label, table);
         RowChange change = changes.beginChange(transaction, table);
         Target target = Target.create(context, context.getSnapshot().getTable(table.id()));
-        BoundQuery query =
-            target.context().createBinder().bindWithdrawal(target.table(), label.getLabelId());
+        BoundQuery query = target.context().createBinder().bindWithdrawal(target.table(), labelId);
         long rowCount = changes.deleteRows(change, changes.createRun(target, query));
         context
             .getSession()
@@ -75,12 +78,17 @@ record WithdrawLoadHandler(Statement.Call call) implements StatementHandler {
       throw new TrivetException(
           SqlState.UNDEFINED_OBJECT, "load label \"%s\" is not committed".formatted(label));
     }
-    if (!commit.marksRows()) {
+    return commit;
+  }
+
+  private static long getRowLabelId(String label, CatalogState.LabelCommit commit, Table table) {
+    long labelId = commit.getRowLabelId(table.id());
+    if (labelId == ObjectIds.NONE) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "load label \"%s\" was committed by a release that did not mark its rows: use DELETE"
               .formatted(label));
     }
-    return commit;
+    return labelId;
   }
 }

@@ -1,0 +1,139 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.pgwire.SqlClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A backup that has succeeded restores whole, as the newest, and takes nothing from its target. */
+class RestoreTest extends ModelFixture {
+  @TempDir Path backupDirectory;
+  @TempDir Path targetDirectory;
+
+  private interface TargetCheck {
+    void checkTarget(SqlClient target) throws SQLException;
+  }
+
+  @BeforeEach
+  void startSource() {
+    startCluster(InProcessOptions.ofWorkers(1));
+  }
+
+  @Test
+  void restoresTheNewestSnapshotOfOverlappingBackups() throws Exception {
+    executeSql("CREATE TABLE t (id int)");
+    // Each backup starts while the manifests of the earlier ones do not exist yet.
+    for (int id = 1; id <= 12; id++) {
+      executeSql("INSERT INTO t VALUES (%d)".formatted(id));
+      executeSql(createCall("backup"));
+      Path manifest = listFiles("manifests").getFirst();
+      Files.move(manifest, targetDirectory.resolve(manifest.getFileName()));
+    }
+    copyDirectory(targetDirectory, backupDirectory.resolve("finished"));
+    for (Path manifest : listFiles("finished")) {
+      Files.move(manifest, backupDirectory.resolve("manifests").resolve(manifest.getFileName()));
+    }
+    assertRestoredRowCount(12);
+
+    // Up to catalog format 6, the ids were random, and the sequence numbers could be inverted too.
+    List<Path> manifests = listFiles("manifests");
+    for (int index = 0; index < manifests.size(); index++) {
+      String name =
+          "%010d-%08d-0000-4000-8000-000000000000".formatted(index == 3 ? 2 : 1, 99 - index);
+      Files.move(manifests.get(index), manifests.get(index).resolveSibling(name));
+    }
+    assertRestoredRowCount(12);
+    Files.delete(listFiles("manifests").getLast());
+    assertRestoredRowCount(12);
+  }
+
+  @Test
+  void backupReplacesDamagedFiles() throws Exception {
+    executeSql("CREATE TABLE t AS SELECT id, md5(id::text) FROM generate_series(1, 5000) id");
+    executeSql(createCall("backup"));
+    List<Path> files = listFiles("data");
+    // The version, the index's length, the checksum, the index and a chunk.
+    int[] offsets = {3, 4, 8, 16, (int) Files.size(files.get(4)) - 1};
+    for (int index = 0; index < offsets.length; index++) {
+      byte[] bytes = Files.readAllBytes(files.get(index));
+      bytes[offsets[index]] ^= 0x40;
+      Files.write(files.get(index), bytes);
+    }
+    assertThat(selectValue(createCall("backup")).split("\\|", -1)[1]).isEqualTo("5");
+    assertRestoredRowCount(5000);
+  }
+
+  @Test
+  void withdrawsARestoredLabelThatTheTargetHasUsedToo() throws SQLException {
+    executeSql("CREATE TABLE t AS SELECT 0 AS id");
+    executeSql(createLoad("monday", "t", 1));
+    checkInNewCluster(
+        target -> {
+          target.execute("CREATE TABLE u AS SELECT 0 AS id");
+          target.execute(createLoad("monday", "u", 2));
+          target.execute(createCall("restore"));
+          // A second generation keeps both label ids.
+          String secondCall = "CALL trivet.%s('" + backupDirectory.resolve("second") + "')";
+          target.execute(secondCall.formatted("backup"));
+          target.execute("DROP TABLE t, u");
+          target.execute(secondCall.formatted("restore"));
+          target.execute(createLoad("monday", "t", 1));
+          target.assertRows("SELECT count(*) FROM t", "2");
+          target.execute("CALL trivet.withdraw_load('monday')");
+          target.assertRows("TABLE t UNION ALL TABLE u", "0", "0");
+        });
+  }
+
+  @Test
+  void restoresARowThatAddedColumnsHaveWidenedBeyondTheLimit() throws SQLException {
+    int length = (4 << 20) - 50;
+    executeSql("CREATE TABLE t AS SELECT 1 AS id, repeat('x', %d) AS body".formatted(length));
+    executeSql(
+        IntStream.range(0, 20)
+            .mapToObj(index -> "ADD tag_%d text".formatted(index))
+            .collect(Collectors.joining(", ", "ALTER TABLE t ", "")));
+    executeSql(createCall("backup"));
+    assertRestoredRowCount(1);
+    getClient().assertRows("SELECT length(body) FROM t", String.valueOf(length));
+  }
+
+  private void checkInNewCluster(TargetCheck check) throws SQLException {
+    executeSql(createCall("backup"));
+    try (InProcessCluster target =
+            InProcessCluster.start(targetDirectory, InProcessOptions.ofWorkers(1));
+        SqlClient client = new SqlClient(target.connect())) {
+      check.checkTarget(client);
+    }
+  }
+
+  private void assertRestoredRowCount(int expectedCount) throws SQLException {
+    executeSql("DROP TABLE t");
+    executeSql(createCall("restore"));
+    getClient().assertRows("SELECT count(*) FROM t", String.valueOf(expectedCount));
+  }
+
+  private List<Path> listFiles(String directoryName) throws IOException {
+    try (Stream<Path> paths = Files.walk(backupDirectory.resolve(directoryName))) {
+      return paths.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  private String createCall(String procedure) {
+    return "CALL trivet.%s('%s')".formatted(procedure, backupDirectory);
+  }
+
+  private static String createLoad(String label, String tableName, int id) {
+    return "SET trivet.load_label = '%s'; INSERT INTO %s VALUES (%d); RESET trivet.load_label"
+        .formatted(label, tableName, id);
+  }
+}

@@ -1,0 +1,220 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.columnar.SqlState;
+import dev.trivet.io.Futures;
+import dev.trivet.io.external.ObjectStore;
+import dev.trivet.io.external.StoreLocation;
+import dev.trivet.pgwire.SqlClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class S3FaultTest extends ExportFixture {
+  private FakeS3Server server;
+  private StoreLocation location;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = new FakeS3Server();
+    location = server.locatePrefix(" a");
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void listingKeepsTheWhitespaceOfKeys(boolean encodesKeys) {
+    server.setEncodesKeys(encodesKeys);
+    List<String> names = List.of(" ", "%41+", "b", "b\t", "b ");
+    names.forEach(name -> server.getObjects().put(" a/" + name, new byte[1]));
+    assertThat(location.openStore().listObjects("")).isEqualTo(names);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "503, SlowDown, 5",
+    "500, InternalError, 1",
+    "400, RequestTimeout, 1",
+    "409, OperationAborted, 1",
+    "429, None, 1"
+  })
+  void transientErrorIsRepeated(int status, String code, int errorCount) {
+    AtomicInteger requestCount = new AtomicInteger();
+    server.setInterceptor(
+        request -> requestCount.incrementAndGet() <= errorCount && request.sendError(status, code));
+    location.openStore().writeObject("b", 0, InputStream.nullInputStream());
+    assertThat(server.getObjects()).containsOnlyKeys(" a/b");
+  }
+
+  @Test
+  void permanentErrorIsNotRepeated() {
+    AtomicInteger requestCount = new AtomicInteger();
+    server.setInterceptor(
+        request -> requestCount.incrementAndGet() > 0 && request.sendError(403, "AccessDenied"));
+    assertFails(SqlState.IO_ERROR, "AccessDenied", () -> location.openStore().deleteObject("b"));
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  void truncatedBodyIsReadAgain() {
+    server.getObjects().put(" a/b", new byte[] {1, 2, 3, 4});
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    server.setInterceptor(
+        request -> {
+          if (hasFailed.getAndSet(true)) {
+            return false;
+          }
+          request.exchange().sendResponseHeaders(206, 4);
+          request.exchange().getResponseBody().write(new byte[] {1, 2});
+          request.exchange().getResponseBody().flush();
+          throw new IOException("closes the connection");
+        });
+    assertThat(location.openStore().readRange("b", 0, 4)).containsExactly(1, 2, 3, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void failedCompletionIsRepeated(boolean takesEffect) {
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    server.setInterceptor(
+        request ->
+            request.isCompletion()
+                && !hasFailed.getAndSet(true)
+                && (!takesEffect || server.completeUpload(request))
+                && request.sendError(200, "InternalError"));
+    ObjectStore store = location.openStore();
+    store.publishUpload(store.beginUpload("b").finishUpload());
+    assertThat(server.getObjects()).containsOnlyKeys(" a/b");
+  }
+
+  @Test
+  void exportReadsOnePageOfAnOccupiedPrefix() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    for (int index = 0; index < 5 * FakeS3Server.PAGE_KEY_COUNT; index++) {
+      server.getObjects().put(" a/" + index, new byte[1]);
+    }
+    assertThat(location.openStore().listObjects("")).hasSameSizeAs(server.getObjects().keySet());
+    AtomicInteger requestCount = new AtomicInteger();
+    server.setInterceptor(_ -> requestCount.incrementAndGet() < 0);
+    getClient().assertError(createCall(location, "SELECT 1"), "58P02");
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST, part-", "PUT, _SUCCESS", "DELETE, _INCOMPLETE"})
+  void exportThatIsCanceledWhileItPublishesLeavesNoFile(String method, String name)
+      throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    CountDownLatch resumption =
+        cancelAtRequest(
+            createCall(location, "SELECT 1"),
+            request ->
+                request.hasMethod(method)
+                    && request.key().contains(name)
+                    && !request.query().containsKey("uploads"));
+    resumption.countDown();
+    InProcessCluster.waitUntil("the prefix is empty", () -> server.getObjects().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"backup, PUT", "restore, GET"})
+  void canceledTransferToAStalledStoreBlocksNoOther(String procedure, String method)
+      throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1).withLaneCount(1).withMemoryBytes(48_000_000));
+    executeSql("CREATE TABLE t AS SELECT id FROM generate_series(1, 10000) id");
+    if (procedure.equals("restore")) {
+      executeSql(createBackupCall("backup", location));
+      executeSql("ALTER TABLE t RENAME TO u");
+    }
+    // The stalled transfers together hold all the memory of backups.
+    for (int round = 0; round < 12; round++) {
+      var _ =
+          cancelAtRequest(
+              createBackupCall(procedure, location),
+              request -> request.hasMethod(method) && request.key().contains("/data/"));
+    }
+    StoreLocation healthy = locateDirectory("backup");
+    executeSql(createBackupCall("backup", healthy));
+    executeSql("DROP TABLE IF EXISTS t, u");
+    assertThat(selectValue(createBackupCall("restore", healthy))).endsWith("|1|10000");
+  }
+
+  @Test
+  void corruptIndexLengthIsNotAllocated() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    executeSql("CREATE TABLE t AS SELECT 1 AS id, md5(i::text) FROM generate_series(1, 100000) i");
+    executeSql(createBackupCall("backup", location));
+    executeSql("DROP TABLE t");
+    server.getObjects().entrySet().stream()
+        .filter(object -> object.getKey().contains("/data/"))
+        .forEach(object -> object.getValue()[Integer.BYTES] ^= 0x40);
+    AtomicLong maxLength = new AtomicLong();
+    server.setInterceptor(
+        request -> {
+          if (request.hasMethod("GET") && request.key().contains("/data/")) {
+            String[] range =
+                request.exchange().getRequestHeaders().getFirst("Range").split("[=-]", -1);
+            maxLength.accumulateAndGet(
+                Long.parseLong(range[2]) - Long.parseLong(range[1]), Math::max);
+          }
+          return false;
+        });
+    getClient().assertError(createBackupCall("restore", location), "XX001", "/data/");
+    assertThat(maxLength).hasValueLessThan(1 << 20);
+  }
+
+  /** Cancels {@code sql} once a request stalls. Such requests stall until the latch opens. */
+  private CountDownLatch cancelAtRequest(String sql, Predicate<FakeS3Server.Request> isStalled)
+      throws SQLException {
+    CountDownLatch resumption = new CountDownLatch(1);
+    try (Statement statement = getClient().connection().createStatement()) {
+      FutureTask<Boolean> cancellation =
+          new FutureTask<>(
+              () -> {
+                statement.cancel();
+                return true;
+              });
+      server.setInterceptor(
+          request -> {
+            if (isStalled.test(request)) {
+              cancellation.run();
+              resumption.await();
+            }
+            return false;
+          });
+      SqlClient.assertFailure(() -> statement.execute(sql), "57014");
+      Futures.await(cancellation);
+    }
+    return resumption;
+  }
+
+  private static String createBackupCall(String procedure, StoreLocation location) {
+    return "CALL trivet.%s('%s'%s)"
+        .formatted(
+            procedure,
+            location,
+            location.options().entrySet().stream()
+                .map(option -> ", '" + option.getKey() + "=" + option.getValue() + "'")
+                .collect(Collectors.joining()));
+  }
+}
