@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A relational operator. In a {@link Fragment}, every task runs the whole tree on its own rows, and
- * rows change tasks only in an {@link Exchange}.
+ * rows change tasks only in an {@link Exchange}. A {@linkplain Join#isRemote remote join} is the
+ * exception: its left rows stay although they pass an exchange, and its right rows move without
+ * one.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface PlanNode {

@@ -80,7 +80,9 @@ public record TopBounds(
 
   /** Returns whether rows may be dropped at or below {@code node}. */
   public boolean affects(PlanNode node) {
-    return bounds.containsKey(node) || node.children().stream().anyMatch(this::affects);
+    return bounds.containsKey(node)
+        || (node instanceof Exchange exchange && exchangeBounds.containsKey(exchange.id()))
+        || node.children().stream().anyMatch(this::affects);
   }
 
   private static long getLimit(PlanNode node) {

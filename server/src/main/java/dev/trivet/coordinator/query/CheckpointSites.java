@@ -31,8 +31,8 @@ final class CheckpointSites {
   }
 
   /**
-   * Returns the last site at or below {@code output}. Its consumer, an exchange or the coordinator,
-   * must not depend on which task has a bucket's rows.
+   * Returns the last site at or below {@code output}, whose consumer is an exchange or the
+   * coordinator.
    */
   Optional<PlanNode> findSite(PlanNode output) {
     if (isSite(output)) {

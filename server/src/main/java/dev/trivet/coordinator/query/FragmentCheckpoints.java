@@ -5,10 +5,12 @@ import static java.util.stream.Collectors.toSet;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.ProbeRanges;
+import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.plan.TaskLayout;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ranges of one fragment over all its attempts. Each attempt has every bucket in exactly one
@@ -34,6 +37,9 @@ final class FragmentCheckpoints {
 
   /** Whether scans elsewhere wait for runtime filters that are built below the site. */
   private final boolean exportsFilters;
+
+  /** Whether the site feeds a lookup, after which its rows must still be on their buckets' task. */
+  private final boolean keepsPartitioning;
 
   private final List<RangeReports> runningRanges = new ArrayList<>();
   private final List<CommittedRange> committedRanges = new ArrayList<>();
@@ -55,6 +61,9 @@ final class FragmentCheckpoints {
             .map(RuntimeFilter::id)
             .collect(toSet());
     exportsFilters = countTargets(fragment.root(), filterIds) > countTargets(site, filterIds);
+    keepsPartitioning =
+        findConsumer(fragment.root(), site) instanceof Routing.Lookup lookup
+            && lookup.keepsPartitioning();
   }
 
   /** Divides the uncommitted buckets into new ranges, of about the planned size. */
@@ -100,6 +109,11 @@ final class FragmentCheckpoints {
     return !committedRanges.isEmpty();
   }
 
+  /** Returns whether committed rows are valid only while each task keeps its index and buckets. */
+  boolean requiresSameTasks() {
+    return keepsPartitioning && hasCommittedRanges();
+  }
+
   /**
    * Ends the running ranges, and then acts like {@link FragmentScheduler#dropLostOutputs}. Returns
    * the identifiers of the ranges that are not kept.
@@ -130,6 +144,18 @@ final class FragmentCheckpoints {
             runningRanges.stream().map(range -> range.rangeId),
             committedRanges.stream().map(range -> range.output.stored().attemptId()))
         .toList();
+  }
+
+  /** Returns the routing of the first exchange that the rows of {@code site} reach, or null. */
+  @SuppressWarnings("ReferenceEquality") // Equal subplans may occur in several places.
+  private static @Nullable Routing findConsumer(PlanNode root, PlanNode site) {
+    return Plans.findNodes(root, Exchange.class).reversed().stream()
+        .filter(
+            exchange ->
+                Plans.listProbePath(exchange.input()).stream().anyMatch(node -> node == site))
+        .map(Exchange::routing)
+        .findFirst()
+        .orElse(null);
   }
 
   private static long countTargets(PlanNode root, Set<Integer> filterIds) {

@@ -129,8 +129,9 @@ final class FragmentScheduler {
    * rows are in a committed output moves whole, since those rows are not stored by bucket.
    *
    * @param replicas for each bucket, the workers that store it
+   * @param keepsTasks whether every task must move whole, because a checkpoint depends on that
    */
-  boolean tryMoveTasks(List<List<String>> replicas) {
+  boolean tryMoveTasks(List<List<String>> replicas, boolean keepsTasks) {
     List<String> nodeIds = layout.taskNodeIds().stream().distinct().toList();
     if (nodeIds.stream().noneMatch(isUsable)) {
       return false;
@@ -140,7 +141,7 @@ final class FragmentScheduler {
     layout = new TaskLayout(taskNodeIds, layout.scanTasks(), layout.hashTasks());
     // Downwards, because a removal changes the index of the last task.
     for (int task = previousIds.size() - 1; task >= 0; task--) {
-      if (!isUsable.test(previousIds.get(task)) && canRemoveTask(task)) {
+      if (!keepsTasks && !isUsable.test(previousIds.get(task)) && canRemoveTask(task)) {
         layout = TaskRemover.removeTask(layout, task, replicas);
       }
     }

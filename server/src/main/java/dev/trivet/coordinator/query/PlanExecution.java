@@ -140,7 +140,9 @@ final class PlanExecution {
         !scheduler.getCommittedFragmentIds().isEmpty()
             || checkpoints.values().stream().anyMatch(FragmentCheckpoints::hasCommittedRanges);
     return hasCommittedWork
-        && scheduler.tryMoveTasks(request.snapshot().getScanPlacement().replicas());
+        && scheduler.tryMoveTasks(
+            request.snapshot().getScanPlacement().replicas(),
+            checkpoints.values().stream().anyMatch(FragmentCheckpoints::requiresSameTasks));
   }
 
   OptimizedPlan replanLargeBroadcast(int joinId) {

@@ -31,15 +31,16 @@ final class KeyTracer {
   private static final Set<String> FALLIBLE_WINDOW_FUNCTIONS = Set.of("ntile", "nth_value");
 
   /** A scan column, and whether rows change tasks between the scan and the join. */
-  record Origin(Scan scan, Column column, boolean crossesExchange) {}
+  record Origin(Scan scan, Column column, boolean changesTask) {}
 
   /** A join whose build side has every value of a column in {@code buildColumn}. */
   record Restriction(Join join, Column buildColumn) {}
 
   /**
-   * What lies between a node and the join: an exchange, and an operator that can raise an error.
+   * What lies between a node and the join: an exchange or a lookup's replies, and an operator that
+   * can raise an error.
    */
-  private record Path(boolean crossesExchange, boolean canFail) {}
+  private record Path(boolean changesTask, boolean canFail) {}
 
   private final List<Origin> origins = new ArrayList<>();
 
@@ -95,9 +96,9 @@ final class KeyTracer {
 
   private void trace(PlanNode node, Column column, Path above) {
     Path path =
-        new Path(above.crossesExchange || node instanceof Exchange, above.canFail || canFail(node));
+        new Path(above.changesTask || node instanceof Exchange, above.canFail || canFail(node));
     switch (node) {
-      case Scan scan -> origins.add(new Origin(scan, column, path.crossesExchange));
+      case Scan scan -> origins.add(new Origin(scan, column, path.changesTask));
       case Filter _, PerBucket _, Exchange _ -> trace(node.children().getFirst(), column, path);
       case Aggregate aggregate when aggregate.keys().contains(column) ->
           trace(aggregate.input(), column, path);
@@ -124,7 +125,9 @@ final class KeyTracer {
         && !(isRight && !join.type().keepsUnmatchedLeft())) {
       return;
     }
-    trace(isLeft ? join.left() : join.right(), column, path);
+    // A lookup's build rows have no exchange of their own, but reach the tasks that ask for them.
+    Path rightPath = new Path(path.changesTask || join.isRemote(), path.canFail);
+    trace(isLeft ? join.left() : join.right(), column, isLeft ? path : rightPath);
     // A scan may ignore its filter. If only the other side's scan applies it, rows lose their
     // matches.
     // The filter's own join drops them, but they must raise no error on the way.
@@ -133,7 +136,10 @@ final class KeyTracer {
     }
     for (JoinKey key : join.keys()) {
       if (column.equals(isLeft ? key.left() : key.right())) {
-        trace(isLeft ? join.right() : join.left(), isLeft ? key.right() : key.left(), path);
+        trace(
+            isLeft ? join.right() : join.left(),
+            isLeft ? key.right() : key.left(),
+            isLeft ? rightPath : path);
         return;
       }
     }

@@ -90,7 +90,7 @@ final class RuntimeFilterPlacer {
         columnsByScan
             .computeIfAbsent(origin.scan(), _ -> new TreeMap<>())
             .put(index, origin.column());
-        if (origin.crossesExchange()) {
+        if (origin.changesTask()) {
           remoteScans.add(origin.scan());
         }
       }
