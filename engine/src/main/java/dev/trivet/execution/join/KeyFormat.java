@@ -52,7 +52,7 @@ final class KeyFormat {
   /** The domain of each exact string key. */
   final @Nullable Dictionary[] dictionaries;
 
-  /** The layout of each key whose domain has a pattern. */
+  /** The layout of each canonical key whose domain has a pattern. */
   final @Nullable PatternLayout[] patterns;
 
   private final boolean[] temporalFlags;
@@ -82,7 +82,9 @@ final class KeyFormat {
     hashBits = codeBits - totalBits;
     patterns = new PatternLayout[keys.size()];
     for (int key = 0; key < patterns.length; key++) {
-      patterns[key] = RowLayout.createPatternLayout(fields.get(key));
+      // Equal values with different padding have different words.
+      Field field = fields.get(key);
+      patterns[key] = field.type().isCanonical() ? RowLayout.createPatternLayout(field) : null;
     }
     dictionaries = new Dictionary[keys.size()];
     for (int key : exactKeys) {

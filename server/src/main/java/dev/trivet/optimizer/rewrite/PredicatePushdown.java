@@ -85,12 +85,17 @@ public final class PredicatePushdown {
   }
 
   /**
-   * A predicate on the keys keeps or drops whole groups. Without keys, an empty input is a group.
+   * A predicate on the keys keeps or drops whole groups, unless it tells equal values apart.
+   * Without keys, an empty input is a group.
    */
   private static PlanNode pushThroughGroups(
       Unary node, List<Column> keys, List<Expression> conjuncts) {
     List<Expression> movable =
-        keys.isEmpty() ? List.of() : extractMovable(conjuncts, Set.copyOf(keys));
+        conjuncts.stream()
+            .filter(conjunct -> !keys.isEmpty() && Predicates.canMoveTo(conjunct, Set.copyOf(keys)))
+            .filter(conjunct -> !Predicates.distinguishesEqualValues(conjunct))
+            .toList();
+    conjuncts.removeAll(Set.copyOf(movable));
     return PlanNodes.createFilter(
         PlanNodes.replaceInput(node, push(node.input(), movable)), conjuncts);
   }

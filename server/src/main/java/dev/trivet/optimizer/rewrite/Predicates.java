@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Analysis and normalization of predicates. */
 public final class Predicates {
   private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
+  private static final Set<String> NULL_SAFE_TESTS = Set.of("is_null", "is_not_distinct_from");
 
   private Predicates() {}
 
@@ -104,6 +105,30 @@ public final class Predicates {
   /** Returns whether {@code predicate} may be evaluated on any rows that have {@code columns}. */
   static boolean canMoveTo(Expression predicate, Set<Column> columns) {
     return readsOnly(predicate, columns) && !ExpressionProperties.isVolatile(predicate);
+  }
+
+  /**
+   * Returns whether {@code expression} may differ between rows whose columns are equal, as {@code
+   * scale(x)} does between 1.0 and 1.00.
+   */
+  static boolean distinguishesEqualValues(Expression expression) {
+    if (expression instanceof Column column) {
+      return !column.type().isCanonical();
+    }
+    boolean isComparison =
+        expression instanceof InList
+            || (expression instanceof Call call
+                && (COMPARISONS.contains(call.function())
+                    || NULL_SAFE_TESTS.contains(call.function())));
+    return Expressions.getChildren(expression).stream()
+        .filter(operand -> !(isComparison && isColumnValue(operand)))
+        .anyMatch(Predicates::distinguishesEqualValues);
+  }
+
+  /** Returns whether {@code operand} is a column, or its conversion for a comparison of floats. */
+  private static boolean isColumnValue(Expression operand) {
+    return operand instanceof Column
+        || (operand instanceof Expression.Cast(Column _, DataType type) && type.isFloatingPoint());
   }
 
   /** Returns a predicate over {@code columns} that {@code disjunction} implies, or TRUE. */
