@@ -8,6 +8,7 @@ import dev.trivet.plan.Expression.Cast;
 import dev.trivet.plan.Expression.Constant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class KeyBounder {
   /** Definitions may repeat each other, so expanding all could take exponential time. */
   private static final int MAX_TERM_COUNT = 100;
+
+  /** Other calls can have a narrow domain too, but their bounds do not follow from two operands. */
+  private static final Set<String> OPERATORS = Set.of("+", "-", "*", "/");
 
   private record Interval(Expression lower, Expression upper) {
     boolean isExact() {
@@ -98,7 +102,8 @@ final class KeyBounder {
         Interval input = findInterval(cast.argument());
         yield new Interval(new Cast(input.lower, cast.type()), new Cast(input.upper, cast.type()));
       }
-      case Call call when isSafeArithmetic(call) -> expandCall(call);
+      case Call call when OPERATORS.contains(call.function()) && isSafeArithmetic(call) ->
+          expandCall(call);
       default -> null;
     };
   }

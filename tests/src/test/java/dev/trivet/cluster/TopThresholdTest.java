@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small batches let a threshold form while most rows are still to be scanned. */
 class TopThresholdTest {
@@ -64,6 +66,33 @@ class TopThresholdTest {
       assertThat(client.selectRows(sql + " LIMIT " + limit + " OFFSET " + offset))
           .as("%s LIMIT %d OFFSET %d", sql, limit, offset)
           .isEqualTo(client.selectRows(sql).subList(offset, offset + limit));
+    }
+  }
+
+  /** These calls have narrow domains, like arithmetic that cannot overflow. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "extract(year FROM day)",
+        "extract(year FROM day) - rank",
+        "extract(month FROM day + rank) * quantity",
+        "extract(hour FROM moment) + extract(dow FROM day) + rank",
+        "date_trunc('month', moment)",
+        "moment::date",
+        "(quantity + rank) / 3"
+      })
+  void limitedSortAcceptsCalendarFunctions(String key) throws SQLException {
+    client.execute(
+        """
+        CREATE TABLE IF NOT EXISTS visits AS SELECT id, shop_id, quantity, DATE '2020-01-01' + id AS day,
+          TIMESTAMP '2020-01-01' + id * INTERVAL '7 hours' AS moment FROM lines
+        """);
+    for (String direction : List.of("ASC", "DESC")) {
+      String sql =
+          "SELECT %s, id FROM visits JOIN shops USING (shop_id) ORDER BY 1 %s, 2"
+              .formatted(key, direction);
+      assertThat(client.selectRows(sql + " LIMIT 5"))
+          .isEqualTo(client.selectRows(sql).subList(0, 5));
     }
   }
 
