@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.trivet.optimizer.PlannerSettings.Strategy;
 import dev.trivet.optimizer.Prediction.Boundary;
 import dev.trivet.optimizer.Prediction.Segment;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.PlanNode.Join;
 import java.util.List;
@@ -75,6 +76,31 @@ class StrategyTest {
                     + " WHERE c.customer_id = l.lot_id * 100 + s.store_id");
 
     assertThat(findNodes(plan, Join.class)).anyMatch(join -> !join.keys().isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(Strategy.class)
+  void keepsSuchAKeyInAGraphThatIsOrderedGreedily(Strategy strategy) {
+    for (String center : List.of("c.customer_id", "l.lot_id", "s.floor_area")) {
+      String lookups =
+          IntStream.range(0, 11)
+              .mapToObj(
+                  index ->
+                      " JOIN stores t%1$d ON t%1$d.store_id = %2$s %% %3$d"
+                          .formatted(index, center, 50 + index))
+              .collect(Collectors.joining());
+      OptimizedPlan plan =
+          TestPlanner.SILTMARK
+              .withSetting("strategy", strategy.name())
+              .plan(
+                  "SELECT count(*) FROM customers c CROSS JOIN lots l CROSS JOIN stores s"
+                      + lookups
+                      + " WHERE c.customer_id * 3 = l.lot_id * 100 + s.store_id");
+
+      assertThat(findNodes(plan, Join.class))
+          .as(center)
+          .allMatch(join -> !join.keys().isEmpty() || join.residual().equals(Constant.TRUE));
+    }
   }
 
   @ParameterizedTest

@@ -62,6 +62,18 @@ public record JoinGraph(
 
   /** The operands of an equality, each with the inputs that it reads. */
   public record KeyOperands(Predicates.Equality equality, long leftMask, long rightMask) {
+    /** Returns whether joining two sets mixes both operands' inputs without using the key. */
+    public boolean isLostBy(long mask, long otherMask) {
+      return mixesOperands(mask | otherMask)
+          && !mixesOperands(mask)
+          && !mixesOperands(otherMask)
+          && orient(mask, otherMask) == null;
+    }
+
+    private boolean mixesOperands(long mask) {
+      return (mask & leftMask) != 0 && (mask & rightMask) != 0;
+    }
+
     /**
      * Returns the equality with the operand over {@code mask} first, or null if it is no key there.
      */
@@ -257,19 +269,21 @@ public record JoinGraph(
   }
 
   /**
-   * Returns whether the inner join of two sets has no key, but evaluates an equality whose operands
-   * read different inputs. Another join order can use that equality as a key.
+   * If the inner join of two sets has no key, returns the equalities that it evaluates and whose
+   * operands read different inputs. Another join order can use those as keys.
    */
-  public boolean losesOnlyKey(long firstMask, long secondMask) {
-    return findDependentJoin(secondMask) == null
-        && findInnerKeys(firstMask, secondMask).isEmpty()
-        && conditions.stream()
-            .filter(condition -> isEvaluated(condition, firstMask | secondMask))
-            .filter(condition -> !isEvaluated(condition, firstMask))
-            .filter(condition -> !isEvaluated(condition, secondMask))
-            .map(Condition::operands)
-            .anyMatch(
-                operands -> operands != null && (operands.leftMask() & operands.rightMask()) == 0);
+  public List<KeyOperands> findLostKeys(long firstMask, long secondMask) {
+    if (findDependentJoin(secondMask) != null || !findInnerKeys(firstMask, secondMask).isEmpty()) {
+      return List.of();
+    }
+    return conditions.stream()
+        .filter(condition -> isEvaluated(condition, firstMask | secondMask))
+        .filter(condition -> !isEvaluated(condition, firstMask))
+        .filter(condition -> !isEvaluated(condition, secondMask))
+        .map(Condition::operands)
+        .filter(Objects::nonNull)
+        .filter(operands -> (operands.leftMask() & operands.rightMask()) == 0)
+        .toList();
   }
 
   private Column findMember(KeyClass keyClass, long mask) {

@@ -75,11 +75,11 @@ final class JoinSearch {
         IntStream.range(0, inputFrontiers.size())
             .mapToObj(index -> addBoundaries(createInputSet(index, inputFrontiers.get(index))))
             .toList();
-    List<long[]> greedyPairs =
-        new GreedyJoinOrder(estimator, connectivity, allowsBushyShapes()).choosePairs();
+    GreedyJoinOrder greedy = new GreedyJoinOrder(estimator, connectivity, allowsBushyShapes());
+    List<long[]> greedyPairs = greedy.choosePairs();
     List<long[]> pairs =
         inputs.size() <= MAX_EXHAUSTIVE_INPUT_COUNT
-            ? enumeratePairs(computeMaxRowCount(greedyPairs))
+            ? enumeratePairs(computeMaxRowCount(greedy.estimateLargestRowCount(greedyPairs)))
             : List.of();
     if (pairs.isEmpty() || pairs.size() > MAX_PAIR_COUNT) {
       pairs = greedyPairs;
@@ -104,25 +104,11 @@ final class JoinSearch {
   }
 
   /** A committed output costs nothing to compute, so it may be useful at any size. */
-  private double computeMaxRowCount(List<long[]> greedyPairs) {
+  private double computeMaxRowCount(double greedyRowCount) {
     if (!context.finished().equals(FinishedFragments.NONE)) {
       return Double.POSITIVE_INFINITY;
     }
-    return MAX_ROW_COUNT_RATIO
-        * greedyPairs.stream()
-            .mapToDouble(pair -> estimateLargestRowCount(pair[0], pair[1]))
-            .reduce(1, Math::max);
-  }
-
-  /** A join that has lost its key compares all pairs of rows, however few it emits. */
-  private double estimateLargestRowCount(long left, long right) {
-    double leftCount = estimator.estimateRowCount(left);
-    double rightCount = estimator.estimateRowCount(right);
-    return Math.max(
-        Math.max(leftCount, rightCount),
-        graph.losesOnlyKey(left, right)
-            ? leftCount * rightCount
-            : estimator.estimateRowCount(left | right));
+    return MAX_ROW_COUNT_RATIO * greedyRowCount;
   }
 
   /**
