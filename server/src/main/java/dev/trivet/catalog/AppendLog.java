@@ -12,7 +12,7 @@ import java.util.Set;
 /**
  * A table's most recent loads in commit order, so that the rows added since a {@link
  * TableWatermark} can be found after compaction has merged them. The versions of the entries form
- * an unbroken chain.
+ * an unbroken chain. Each removal of rows empties the log, so no chain leads across one.
  */
 public record AppendLog(List<Append> entries) {
   public static final AppendLog EMPTY = new AppendLog(List.of());
@@ -86,7 +86,8 @@ public record AppendLog(List<Append> entries) {
     }
     List<Append> later =
         entries.stream().filter(entry -> entry.version > watermark.rowsVersion()).toList();
-    // A transaction that both loads and deletes leaves the chain intact, but not the row count.
+    // If the log has dropped only some loads of one commit, the chain is intact but rows are
+    // missing.
     boolean isComplete =
         !later.isEmpty()
             && later.getFirst().previousVersion == watermark.rowsVersion()

@@ -40,12 +40,16 @@ final class LoadEdits {
     long liveRowCount = loads.stream().mapToLong(StoredLoad::getLiveRowCount).sum();
     return table
         .withLoads(loads, table.statistics().scaleRows(liveRowCount))
+        .withAppendLog(AppendLog.EMPTY)
         .withDeletionLoads(
             Stream.concat(table.deletionLoads().stream(), Stream.of(delete.load())).toList());
   }
 
   static Table removeRows(Table table) {
-    return table.withLoads(List.of(), table.statistics().scaleRows(0)).withDeletionLoads(List.of());
+    return table
+        .withLoads(List.of(), table.statistics().scaleRows(0))
+        .withAppendLog(AppendLog.EMPTY)
+        .withDeletionLoads(List.of());
   }
 
   static StoredLoad moveReplicas(StoredLoad load, Change.MoveReplicas move) {
