@@ -27,6 +27,11 @@ public final class ColumnAllocator {
     originals.put(copy, getOriginal(original));
   }
 
+  /** Undoes {@link #recordExclusiveCopy} for {@code copy}. */
+  public void releaseExclusiveCopy(Column copy) {
+    originals.remove(copy);
+  }
+
   /** Returns the column from which {@code column} descends by exclusive copies, or else itself. */
   public Column getOriginal(Column column) {
     return originals.getOrDefault(column, column);

@@ -34,12 +34,16 @@ public final class FragmentSize {
 
   /** Returns the heap that a worker needs to receive and decode {@code plan}. */
   public static long estimatePlanBytes(QueryPlan plan) {
-    return plan.fragments().stream().mapToLong(FragmentSize::estimateFragmentBytes).sum();
+    return plan.fragments().stream()
+        .map(Fragment::root)
+        .mapToLong(FragmentSize::estimateTreeBytes)
+        .sum();
   }
 
-  private static long estimateFragmentBytes(Fragment fragment) {
+  /** Like {@link #estimatePlanBytes}, for {@code root} and its inputs. */
+  public static long estimateTreeBytes(PlanNode root) {
     long bytes = 0;
-    for (PlanNode node : Plans.findNodes(fragment.root(), PlanNode.class)) {
+    for (PlanNode node : Plans.findNodes(root, PlanNode.class)) {
       bytes += (long) node.outputs().size() * BYTES_PER_TERM;
       for (List<Expression> expressions : getExpressionLists(node)) {
         ExpressionSize size = ExpressionSize.of(expressions);

@@ -14,7 +14,8 @@ public record Materialization(View query, Refresh refresh) {
   /**
    * One REFRESH.
    *
-   * @param snapshotVersion the catalog version that it read
+   * @param snapshotVersion the catalog version that it read, or the latest one in which another
+   *     REFRESH has found the same rows
    * @param hasUncommittedInput whether it also read changes of its own transaction
    * @param states what the next refresh may start from
    */
@@ -28,6 +29,10 @@ public record Materialization(View query, Refresh refresh) {
 
     public Optional<State> findState(String fingerprint) {
       return states.stream().filter(state -> state.fingerprint.equals(fingerprint)).findFirst();
+    }
+
+    public Refresh withSnapshotVersion(long version) {
+      return new Refresh(id, method, version, hasUncommittedInput, states);
     }
 
     Refresh mapWatermarks(Function<TableWatermark, Optional<TableWatermark>> mapper) {

@@ -2,6 +2,7 @@ package dev.trivet.catalog;
 
 import dev.trivet.catalog.Materialization.Method;
 import dev.trivet.catalog.Materialization.Refresh;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.table.StoredLoad;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,8 +36,11 @@ final class RefreshEditor {
   void refreshView(Change.RefreshView change) {
     Table view = CatalogEditor.getTable(objects.tables(), change.tableId());
     Refresh refresh = change.refresh();
-    if (view.getLastRefresh().id() != change.previousRefreshId()
-        && precedesLastRefresh(refresh, view)) {
+    if (refresh.id() == change.previousRefreshId()) {
+      confirmRefresh(view, refresh);
+      return;
+    }
+    if (overlapsLastRefresh(change, view.getLastRefresh()) && precedesLastRefresh(refresh, view)) {
       supersededViewIds.add(view.id());
       dropStateTables(refresh, view.getLastRefresh());
       return;
@@ -51,6 +55,34 @@ final class RefreshEditor {
     inputLoads.put(
         view.id(),
         objects.tables().values().stream().collect(Collectors.toMap(Table::id, Table::loads)));
+  }
+
+  /** Applies a REFRESH that has found the rows of {@code confirmed} in a later snapshot. */
+  private void confirmRefresh(Table view, Refresh confirmed) {
+    Refresh last = view.getLastRefresh();
+    if (confirmed.states().stream()
+        .filter(state -> state.tableId() == view.id())
+        .allMatch(last.states()::contains)) {
+      putView(
+          view,
+          last.withSnapshotVersion(Math.max(last.snapshotVersion(), confirmed.snapshotVersion())));
+    } else if (last.snapshotVersion() < confirmed.snapshotVersion() && !hasReadOwnWrites(last)) {
+      throw createRefreshConflict(view);
+    }
+  }
+
+  /**
+   * Such a refresh includes what a concurrent confirmation has found, since no table has changed
+   * between their snapshots.
+   */
+  private static boolean hasReadOwnWrites(Refresh refresh) {
+    return refresh.hasUncommittedInput() && refresh.method() != Method.NO_DATA;
+  }
+
+  private static boolean overlapsLastRefresh(Change.RefreshView change, Refresh last) {
+    Refresh refresh = change.refresh();
+    return last.id() != change.previousRefreshId()
+        || (last.snapshotVersion() > refresh.snapshotVersion() && !hasReadOwnWrites(refresh));
   }
 
   /** Gives the watermarks of uncommitted rows their version, which only the entry knows. */
@@ -97,10 +129,14 @@ final class RefreshEditor {
     if (precedes
         ? refresh.hasUncommittedInput()
         : concurrent.hasUncommittedInput() || refresh.method() == Method.APPEND) {
-      throw CatalogEditor.createConflict(
-          "another transaction has refreshed materialized view \"%s\"", view.name());
+      throw createRefreshConflict(view);
     }
     return precedes;
+  }
+
+  private static TrivetException createRefreshConflict(Table view) {
+    return CatalogEditor.createConflict(
+        "another transaction has refreshed materialized view \"%s\"", view.name());
   }
 
   private void dropStateTables(Refresh discarded, Refresh kept) {

@@ -9,12 +9,11 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.query.QueryProgress;
 import dev.trivet.coordinator.query.QueryRequest;
 import dev.trivet.coordinator.query.QueryResult;
-import dev.trivet.io.Futures;
 import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.incremental.CoveringViews;
+import dev.trivet.optimizer.incremental.DerivedPlans;
 import dev.trivet.optimizer.incremental.MergeablePlan;
-import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Scan;
@@ -22,6 +21,7 @@ import dev.trivet.plan.Plans;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.sql.planner.PlanProperties;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,7 +53,7 @@ public final class CachedQuery {
     snapshot = environment.request().snapshot();
     query = environment.request().query();
     estimator = new Estimator(snapshot, List.of());
-    plan = Rewriter.normalize(query.root(), query.resultColumns());
+    plan = DerivedPlans.normalizePlan(query);
     key = environment.createKey(plan, query.resultColumns(), false);
     watermarks = environment.listWatermarks(plan);
   }
@@ -72,8 +72,8 @@ public final class CachedQuery {
     request.snapshot().checkNotBehind();
     try {
       return Optional.of(new CachedQuery(environment));
-    } catch (TrivetException error) {
-      checkDependsOnPlan(error);
+    } catch (RuntimeException error) {
+      DerivedPlans.checkRecoverable(error);
       return Optional.empty();
     }
   }
@@ -108,9 +108,13 @@ public final class CachedQuery {
     if (findStoredResult().isPresent()) {
       return Reuse.HIT;
     }
-    List<CachedState> states = chooseStates();
-    if (areReusable(states)) {
-      return Reuse.INCREMENTAL;
+    try {
+      if (areReusable(chooseStates())) {
+        return Reuse.INCREMENTAL;
+      }
+    } catch (RuntimeException error) {
+      DerivedPlans.checkRecoverable(error);
+      return Reuse.MISS;
     }
     return useCoveringViews(_ -> Reuse.VIEW).orElse(Reuse.MISS);
   }
@@ -119,14 +123,14 @@ public final class CachedQuery {
     return !states.isEmpty() && states.stream().allMatch(CachedState::isReusable);
   }
 
-  /** A view may evaluate appended rows that the query omits, so their errors do not count. */
   private <T> Optional<T> useCoveringViews(Function<MergeablePlan.Delta, T> action) {
     try {
-      return new CoveringViews(query.allocator(), snapshot, environment.viewBinder())
+      long userId = environment.request().options().limits().userId();
+      return new CoveringViews(userId, query.allocator(), snapshot, environment.viewBinder())
           .rewritePlan(plan)
           .map(action);
-    } catch (TrivetException error) {
-      checkDependsOnPlan(error);
+    } catch (RuntimeException error) {
+      DerivedPlans.checkRecoverable(error);
       return Optional.empty();
     }
   }
@@ -134,14 +138,6 @@ public final class CachedQuery {
   private static boolean isCommitted(TableWatermark watermark, CatalogState committedState) {
     return committedState.findRelation(watermark.tableId()).orElse(null) instanceof Table table
         && TableWatermark.of(table).equals(watermark);
-  }
-
-  /** Throws {@code error}, unless the query's own plan may raise another one or none. */
-  private static void checkDependsOnPlan(TrivetException error) {
-    Futures.checkInterrupted();
-    if (!Retry.WITH_GUARDS.appliesTo(error) && !error.getSqlState().isLimitError()) {
-      throw error;
-    }
   }
 
   private Optional<StoredRows> findStoredResult() {
@@ -171,41 +167,58 @@ public final class CachedQuery {
   }
 
   private Optional<QueryResult> runFromStates() {
-    List<CachedState> states = chooseStates();
-    if (!areReusable(states)) {
-      Optional<QueryResult> result =
-          useCoveringViews(
-              covered ->
-                  environment.runPlan(
-                      covered.statePlan(), query.resultColumns(), covered.snapshot()));
-      if (result.isPresent()) {
-        reuse = Reuse.VIEW;
-        return result;
-      }
-    }
-    if (states.isEmpty() || !isWorthKeeping(states)) {
-      return Optional.empty();
-    }
+    List<CachedState> states = List.of();
     try {
-      Map<MergeablePlan, PlanNode> values = new HashMap<>();
-      for (CachedState state : states) {
-        Optional<StoredRows> rows = state.computeRows();
-        if (rows.isEmpty()) {
-          return Optional.empty();
-        }
-        values.put(
-            state.getSubplan(), rows.get().toValues(state.getSubplan().allocateStateColumns()));
+      states = chooseStates();
+      Optional<QueryResult> covered = areReusable(states) ? Optional.empty() : runFromViews();
+      return covered.isPresent() || states.isEmpty() || !isWorthKeeping(states)
+          ? covered
+          : runFromCachedStates(states);
+    } catch (RuntimeException error) {
+      DerivedPlans.checkRecoverable(error);
+      if (!(error instanceof TrivetException known && Retry.ON_OTHER_WORKERS.appliesTo(known))) {
+        states.forEach(CachedState::recordFailure);
       }
-      QueryResult result =
-          environment.runPlan(
-              MergeablePlan.replaceNodes(plan, values), query.resultColumns(), snapshot);
-      reuse = states.stream().allMatch(CachedState::isReused) ? Reuse.INCREMENTAL : Reuse.MISS;
-      return Optional.of(result);
-    } catch (TrivetException error) {
-      checkDependsOnPlan(error);
-      states.forEach(CachedState::recordFailure);
       return Optional.empty();
     }
+  }
+
+  private Optional<QueryResult> runFromViews() {
+    Optional<QueryResult> result =
+        useCoveringViews(
+            covered ->
+                environment.runPlan(
+                    covered.statePlan(), query.resultColumns(), covered.snapshot()));
+    reuse = result.isPresent() ? Reuse.VIEW : reuse;
+    return result;
+  }
+
+  private Optional<QueryResult> runFromCachedStates(List<CachedState> states) {
+    Map<MergeablePlan, StoredRows> stateRows = new LinkedHashMap<>();
+    for (CachedState state : states) {
+      Optional<StoredRows> rows = state.computeRows();
+      if (rows.isEmpty()) {
+        return Optional.empty();
+      }
+      stateRows.put(state.getSubplan(), rows.get());
+    }
+    Optional<QueryResult> result =
+        environment
+            .cache()
+            .expansionMemory
+            .callIfFits(List.copyOf(stateRows.values()), () -> finishStates(stateRows));
+    if (result.isPresent() && states.stream().allMatch(CachedState::isReused)) {
+      reuse = Reuse.INCREMENTAL;
+    }
+    return result;
+  }
+
+  private QueryResult finishStates(Map<MergeablePlan, StoredRows> stateRows) {
+    Map<MergeablePlan, PlanNode> values = new HashMap<>();
+    stateRows.forEach(
+        (subplan, rows) -> values.put(subplan, rows.toValues(subplan.allocateStateColumns())));
+    return environment.runPlan(
+        MergeablePlan.replaceNodes(plan, values), query.resultColumns(), snapshot);
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Sort;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one subplan of a statement. */
@@ -71,15 +72,12 @@ final class CachedState {
         && subplan.planDelta(entry.watermarks(), snapshot).isPresent();
   }
 
-  /** Returns the state at the statement's snapshot and stores it, or empty if it is too large. */
+  /**
+   * Returns the state at the statement's snapshot and stores it, or empty if it is too large or
+   * there is no memory to update it now.
+   */
   Optional<StoredRows> computeRows() {
-    return environment.runAfterCurrent(
-        key,
-        () -> {
-          StoredRows rows = updateRows(environment.findEntry(key));
-          environment.putEntry(key, watermarks, rows);
-          return Optional.ofNullable(rows);
-        });
+    return environment.runAfterCurrent(key, () -> updateRows(environment.findEntry(key)));
   }
 
   /** Keeps later statements from computing this state. */
@@ -87,31 +85,45 @@ final class CachedState {
     environment.putEntry(key, watermarks, null);
   }
 
-  private @Nullable StoredRows updateRows(@Nullable CacheEntry entry) {
+  private Optional<StoredRows> updateRows(@Nullable CacheEntry entry) {
     StoredRows oldRows = entry == null ? null : entry.rows();
     MergeablePlan.Delta delta =
         entry == null || oldRows == null
             ? null
             : subplan.planDelta(entry.watermarks(), snapshot).orElse(null);
     if (entry == null || oldRows == null || delta == null) {
-      return computeFromTables();
+      return storeRows(computeFromTables());
     }
     isReused = true;
     if (entry.watermarks().equals(watermarks)) {
-      return oldRows;
+      return storeRows(oldRows);
     }
     StoredRows newRows = runStatePlan(delta.statePlan(), delta.snapshot());
     if (newRows == null) {
-      return null;
+      return storeRows(null);
     }
-    return newRows.rowCount() == 0
-        ? oldRows
-        : runStatePlan(
-            subplan.mergeStates(
-                List.of(
-                    oldRows.toValues(subplan.allocateStateColumns()),
-                    newRows.toValues(subplan.allocateStateColumns()))),
-            snapshot);
+    if (newRows.rowCount() == 0) {
+      return storeRows(oldRows);
+    }
+    List<StoredRows> parts = List.of(oldRows, newRows);
+    return environment
+        .cache()
+        .expansionMemory
+        .callIfFits(parts, () -> storeRows(mergeRows(parts)))
+        .flatMap(Function.identity());
+  }
+
+  private @Nullable StoredRows mergeRows(List<StoredRows> parts) {
+    List<PlanNode> values =
+        parts.stream()
+            .<PlanNode>map(part -> part.toValues(subplan.allocateStateColumns()))
+            .toList();
+    return runStatePlan(subplan.mergeStates(values), snapshot);
+  }
+
+  private Optional<StoredRows> storeRows(@Nullable StoredRows rows) {
+    environment.putEntry(key, watermarks, rows);
+    return Optional.ofNullable(rows);
   }
 
   /** Also returns null if an update of the state would take longer than this computation. */

@@ -19,6 +19,7 @@ public final class ResultCache {
   record Key(String fingerprint, boolean isState, long maxResultBytes, long maxMemoryBytes) {}
 
   final RunningComputations computations = new RunningComputations();
+  final ExpansionMemory expansionMemory;
 
   private final long capacityBytes;
   private final SequencedMap<Key, CacheEntry> entries = new LinkedHashMap<>();
@@ -27,6 +28,7 @@ public final class ResultCache {
 
   ResultCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+    expansionMemory = new ExpansionMemory(capacityBytes);
   }
 
   public static ResultCache createForHeap(long heapBytes) {

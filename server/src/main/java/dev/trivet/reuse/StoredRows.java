@@ -20,9 +20,18 @@ import org.jspecify.annotations.Nullable;
  * Immutable rows as encoded batches, which any number of threads may read.
  *
  * @param readerBytes the decoded size of the largest batch
+ * @param decodedBytes the decoded size of all batches
  */
-record StoredRows(List<DataType> types, List<byte[]> batches, long rowCount, long readerBytes) {
+record StoredRows(
+    List<DataType> types,
+    List<byte[]> batches,
+    long rowCount,
+    long readerBytes,
+    long decodedBytes) {
   private static final int BATCH_OVERHEAD_BYTES = 24;
+
+  /** A constant, its list, and their copies in the optimizer and the executor. */
+  private static final int BYTES_PER_EXPANDED_VALUE = 200;
 
   /**
    * Returns a copy of all rows of {@code result}, or null if they decode to over {@code maxBytes}.
@@ -50,7 +59,8 @@ record StoredRows(List<DataType> types, List<byte[]> batches, long rowCount, lon
                 readerBytes, stringBytes + (long) batch.rowCount() * types.size() * Long.BYTES);
       }
     }
-    return new StoredRows(types, List.copyOf(batches), result.getRowCount(), readerBytes);
+    return new StoredRows(
+        types, List.copyOf(batches), result.getRowCount(), readerBytes, maxBytes - remainingBytes);
   }
 
   long getRetainedBytes() {
@@ -61,6 +71,11 @@ record StoredRows(List<DataType> types, List<byte[]> batches, long rowCount, lon
   /** An open cursor retains the rows after their eviction, so they count as its memory. */
   ResultRows openRows() {
     return new ResultRows(openReader(), rowCount, readerBytes + getRetainedBytes());
+  }
+
+  /** Returns the heap that a plan with {@link #toValues} needs. */
+  long getExpandedBytes() {
+    return rowCount * Math.max(1, types.size()) * BYTES_PER_EXPANDED_VALUE + 3 * decodedBytes;
   }
 
   Values toValues(List<Column> outputs) {

@@ -131,6 +131,23 @@ class StoredClusterTest extends ClusterFixture {
     assertStoredObjects(schemaName);
   }
 
+  /** That release could store a wrong state, which a merge would keep. */
+  @Test
+  void refreshesItsMaterializedViewsInFull() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-6"), directory);
+    startCluster(OPTIONS);
+    try (Connection connection = cluster.connect()) {
+      String methods =
+          "SELECT DISTINCT refresh_method FROM system.tables WHERE table_name = 'totals'";
+      Jdbc.execute(connection, "SET trivet.result_cache = on");
+      Jdbc.execute(connection, "INSERT INTO objects_in_log.orders VALUES (103, 1)");
+      for (String schemaName : List.of("objects_in_snapshot", "objects_in_log")) {
+        Jdbc.execute(connection, "REFRESH MATERIALIZED VIEW %s.totals".formatted(schemaName));
+      }
+      assertThat(queryRows(connection, methods)).containsExactly("full");
+    }
+  }
+
   @Test
   void restoresItsBackup() throws IOException, SQLException {
     Path backupDirectory = directory.resolve("backup");

@@ -3,6 +3,7 @@ package dev.trivet.reuse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.optimizer.incremental.DerivedPlans;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -24,7 +25,9 @@ record ReuseClient(SqlClient sql, ResultCache cache) implements AutoCloseable {
   /** Compares the answers with and without the cache. Returns empty for a bypass or an error. */
   Optional<Reuse> checkQuery(String query) throws SQLException {
     List<Long> counts = Stream.of(Reuse.values()).map(cache::getQueryCount).toList();
+    long internalErrorCount = DerivedPlans.getInternalErrorCount();
     List<String> actual = fetchAnswer(query);
+    assertThat(DerivedPlans.getInternalErrorCount()).as(query).isEqualTo(internalErrorCount);
     sql.execute("SET trivet.result_cache = off");
     List<String> expected = fetchAnswer(query);
     sql.execute("SET trivet.result_cache = on");

@@ -73,7 +73,10 @@ final class Decomposer {
         switch (function) {
           case "count" ->
               new Coalesce(List.of(addSteps("count", type, "sum", type), Constant.ofLong(type, 0)));
-          case "sum", "min", "max", "any_value", "bool_and", "bool_or" ->
+          // A sum of reals is rounded once, however many steps it has.
+          case "sum" ->
+              addSteps("sum", type.equals(DataType.REAL) ? DataType.DOUBLE : type, "sum", type);
+          case "min", "max", "any_value", "bool_and", "bool_or" ->
               addSteps(function, type, function, type);
           case "avg" -> decomposeAverage(type);
           default -> decomposeStatistic(function, type);

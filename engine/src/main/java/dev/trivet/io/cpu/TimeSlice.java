@@ -1,9 +1,12 @@
 package dev.trivet.io.cpu;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.WorkMeter;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ public final class TimeSlice {
   private long lastPauseNanos = startNanos;
   private long operationCount;
   private volatile boolean isPaused;
+  private @Nullable Long deadlineNanos;
 
   private TimeSlice() {}
 
@@ -51,6 +55,20 @@ public final class TimeSlice {
     if (slice.operationCount >= OPERATIONS_PER_CHECKPOINT) {
       slice.yieldIfExpired();
       slice.operationCount = 0;
+    }
+  }
+
+  /**
+   * Runs {@code action}. After {@code timeoutNanos}, each of its checkpoints throws
+   * CONFIGURATION_LIMIT_EXCEEDED. Calls must not be nested.
+   */
+  public static <T> T callWithTimeout(long timeoutNanos, Supplier<T> action) {
+    TimeSlice slice = CURRENT.get();
+    slice.deadlineNanos = System.nanoTime() + timeoutNanos;
+    try {
+      return action.get();
+    } finally {
+      slice.deadlineNanos = null;
     }
   }
 
@@ -78,6 +96,10 @@ public final class TimeSlice {
 
   private void yieldIfExpired() {
     Futures.checkInterrupted();
+    if (deadlineNanos != null && System.nanoTime() - deadlineNanos > 0) {
+      throw new TrivetException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED, "an optional step has exceeded its timeout");
+    }
     if (thread.isVirtual() && System.nanoTime() - startNanos > SLICE_NANOS) {
       try (WorkMeter.Activation _ = WorkMeter.suspendCurrent()) {
         if (group != null) {

@@ -3,6 +3,7 @@ package dev.trivet.io.message;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
@@ -57,6 +58,13 @@ public final class Serialization {
 
   public static byte[] toBytes(@Nullable Object value) {
     return MAPPER.writeValueAsBytes(value);
+  }
+
+  /**
+   * Writes the bytes of {@link #toBytes(Object)} without holding them, and closes {@code output}.
+   */
+  public static void writeTo(OutputStream output, Object value) {
+    MAPPER.writeValue(output, value);
   }
 
   /** Omits the marked values that {@code sent} has seen. */

@@ -5,12 +5,13 @@ import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableWatermark;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.optimizer.rewrite.PlanNodes;
-import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.sql.binder.BoundQuery;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,21 +24,29 @@ import java.util.stream.Collectors;
 
 /**
  * Answers aggregates from the states of materialized views, and the rows appended since their
- * refresh.
+ * refresh. The statement does not name those views, so none may fail or stall it: only its own
+ * expressions read the appended rows, and a view whose analysis fails or is slow is skipped.
  */
 public final class CoveringViews {
   /** A scan that skips pages still reads about this part of a table: a day of three years. */
   private static final double MIN_SCANNED_FRACTION = 0.001;
 
+  /** What one statement spends on all views that its user does not own. */
+  private static final Duration FOREIGN_VIEW_TIMEOUT = Duration.ofMillis(500);
+
+  private final long userId;
   private final ColumnAllocator allocator;
   private final CatalogSnapshot snapshot;
   private final Function<Table, Optional<BoundQuery>> viewBinder;
   private final Map<MergeablePlan, MergeablePlan.Delta> derivedStates = new HashMap<>();
+  private long remainingNanos = FOREIGN_VIEW_TIMEOUT.toNanos();
 
   public CoveringViews(
+      long userId,
       ColumnAllocator allocator,
       CatalogSnapshot snapshot,
       Function<Table, Optional<BoundQuery>> viewBinder) {
+    this.userId = userId;
     this.allocator = allocator;
     this.snapshot = snapshot;
     this.viewBinder = viewBinder;
@@ -60,7 +69,7 @@ public final class CoveringViews {
             plan,
             allocator,
             snapshot,
-            offered -> views.stream().anyMatch(view -> deriveState(offered, view)))) {
+            offered -> views.stream().anyMatch(view -> tryDeriveState(offered, view)))) {
       MergeablePlan.Delta derived = Objects.requireNonNull(derivedStates.get(subplan));
       // The internal tables of two deltas would have the same ids.
       if (derived.snapshot().getState().tables().size() > snapshot.getState().tables().size()) {
@@ -101,6 +110,22 @@ public final class CoveringViews {
         .sum();
   }
 
+  private boolean tryDeriveState(MergeablePlan subplan, Table view) {
+    boolean isOwnView = view.getOwnerId() == userId;
+    long startNanos = System.nanoTime();
+    try {
+      return isOwnView
+          ? deriveState(subplan, view)
+          : remainingNanos > 0
+              && TimeSlice.callWithTimeout(remainingNanos, () -> deriveState(subplan, view));
+    } catch (RuntimeException error) {
+      DerivedPlans.checkRecoverable(error);
+      return false;
+    } finally {
+      remainingNanos -= isOwnView ? 0 : System.nanoTime() - startNanos;
+    }
+  }
+
   /**
    * The fingerprint proves that the view's query means in this session what it meant in the
    * refresh.
@@ -113,27 +138,45 @@ public final class CoveringViews {
     if (query == null) {
       return false;
     }
-    PlanNode viewPlan =
-        PlanNodes.copyPlan(Rewriter.normalize(query.root(), query.resultColumns()), allocator);
+    PlanNode viewPlan = PlanNodes.copyPlan(DerivedPlans.normalizePlan(query), allocator);
     for (MergeablePlan source :
         MergeablePlan.findAll(
             viewPlan, allocator, snapshot, offered -> findState.apply(offered).isPresent())) {
       StoredState stored = findState.apply(source).orElseThrow();
-      MergeablePlan.Delta delta = source.planDelta(stored.watermarks(), snapshot).orElse(null);
-      if (delta == null) {
-        continue;
-      }
-      PlanNode rows = StoredState.createScan(source, stored.table(), view);
-      if (!stored.watermarks().equals(AppendedRows.listWatermarks(source.getNode(), snapshot))) {
-        rows = new PlanNode.Union(List.of(rows, delta.statePlan()), source.allocateStateColumns());
-      }
-      Optional<PlanNode> state = StateRollup.deriveState(subplan, source, rows);
+      Optional<MergeablePlan.Delta> state =
+          StateRollup.deriveState(
+                  subplan, source, StoredState.createScan(source, stored.table(), view))
+              .flatMap(rows -> addAppendedRows(subplan, rows, source, stored));
       if (state.isPresent() && isCheaper(stored, subplan)) {
-        derivedStates.put(subplan, new MergeablePlan.Delta(state.get(), delta.snapshot()));
+        derivedStates.put(subplan, state.get());
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * {@code rows} is the state of {@code subplan} with the tables of {@code source} at the
+   * watermarks of {@code stored}, and all other tables as they are now.
+   */
+  private Optional<MergeablePlan.Delta> addAppendedRows(
+      MergeablePlan subplan, PlanNode rows, MergeablePlan source, StoredState stored) {
+    List<TableWatermark> current = AppendedRows.listWatermarks(source.getNode(), snapshot);
+    if (stored.watermarks().equals(current)) {
+      return Optional.of(new MergeablePlan.Delta(rows, snapshot));
+    }
+    List<TableWatermark> watermarks =
+        new ArrayList<>(AppendedRows.listWatermarks(subplan.getNode(), snapshot));
+    watermarks.removeAll(current);
+    watermarks.addAll(stored.watermarks());
+    return subplan
+        .planDelta(watermarks, snapshot)
+        .map(
+            delta ->
+                new MergeablePlan.Delta(
+                    new PlanNode.Union(
+                        List.of(rows, delta.statePlan()), subplan.allocateStateColumns()),
+                    delta.snapshot()));
   }
 
   /** The query reads at least the rows that it aggregates. */

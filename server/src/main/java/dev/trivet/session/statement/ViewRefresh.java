@@ -10,14 +10,12 @@ import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableWatermark;
-import dev.trivet.columnar.Retry;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.optimizer.incremental.AppendedRows;
+import dev.trivet.optimizer.incremental.DerivedPlans;
 import dev.trivet.optimizer.incremental.MergeablePlan;
 import dev.trivet.optimizer.incremental.PlanFingerprint;
 import dev.trivet.optimizer.incremental.StoredState;
-import dev.trivet.optimizer.rewrite.Rewriter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.Plans;
@@ -63,11 +61,8 @@ final class ViewRefresh {
         && !context.hasUnversionedRead()) {
       try {
         return refreshFromStates(query);
-      } catch (TrivetException error) {
-        // A state may evaluate rows that the result omits.
-        if (!Retry.WITH_GUARDS.appliesTo(error)) {
-          throw error;
-        }
+      } catch (RuntimeException error) {
+        DerivedPlans.checkRecoverable(error);
         discardStates();
       }
     }
@@ -81,12 +76,13 @@ final class ViewRefresh {
 
   private long refreshFromStates(BoundQuery query) {
     CatalogSnapshot snapshot = context.getSnapshot();
-    PlanNode plan = Rewriter.normalize(query.root(), query.resultColumns());
+    PlanNode plan = DerivedPlans.normalizePlan(query);
     String fingerprint = "rows " + PlanFingerprint.compute(plan, query.resultColumns());
     List<TableWatermark> watermarks = AppendedRows.listWatermarks(plan, snapshot);
     Optional<List<TableWatermark>> oldWatermarks =
         view.getLastRefresh().findState(fingerprint).map(State::watermarks);
     if (oldWatermarks.equals(Optional.of(watermarks))) {
+      confirmRefresh();
       return 0;
     }
     if (Plans.findNodes(plan, PlanNode.class).stream()
@@ -214,6 +210,20 @@ final class ViewRefresh {
             .loadQuery(transaction, table, query, UnaryOperator.identity());
     context.getSession().transaction().finishOpenLoad();
     return rowCount;
+  }
+
+  /**
+   * Records that the view has the rows of this snapshot, so that no older refresh replaces them.
+   */
+  private void confirmRefresh() {
+    CatalogState committed = transaction.getCommittedState();
+    if (committed.findRelation(view.id()).orElse(null) instanceof Table stored
+        && stored.getLastRefresh().id() == previousRefreshId) {
+      Refresh confirmed = stored.getLastRefresh().withSnapshotVersion(committed.version());
+      transaction
+          .getObjectChanges()
+          .refreshView(new Change.RefreshView(view.id(), previousRefreshId, confirmed));
+    }
   }
 
   private void stageRefresh() {

@@ -54,6 +54,27 @@ public final class PlanCopies {
     }
   }
 
+  /**
+   * Lets a later rewrite evaluate those leaves of shared inputs twice that no non-repeatable
+   * operator reads any more, because {@code plan} was pruned.
+   */
+  public static void releaseRepeatableLeaves(PlanNode plan, ColumnAllocator allocator) {
+    releaseRepeatableLeaves(plan, false, allocator);
+  }
+
+  private static void releaseRepeatableLeaves(
+      PlanNode node, boolean isInSharedInput, ColumnAllocator allocator) {
+    if (isInSharedInput && !PlanProperties.isOperatorRepeatable(node)) {
+      return;
+    }
+    if (isInSharedInput && node instanceof PlanNode.Leaf) {
+      node.outputs().forEach(allocator::releaseExclusiveCopy);
+    }
+    for (PlanNode child : node.children()) {
+      releaseRepeatableLeaves(child, isInSharedInput || node instanceof PlanNode.Shared, allocator);
+    }
+  }
+
   private static void recordExclusiveLeaves(
       PlanNode plan, UnaryOperator<Column> mapping, ColumnAllocator allocator) {
     if (PlanProperties.isOperatorRepeatable(plan)) {
