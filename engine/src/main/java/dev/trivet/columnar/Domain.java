@@ -25,6 +25,7 @@ public record Domain(
     @Nullable StringPattern pattern) {
   public static final int MAX_VALUE_COUNT = 256;
   public static final int MAX_VALUE_BYTES = 8192;
+  private static final long VALUE_OVERHEAD_BYTES = 40;
   public static final Domain ANY =
       new Domain(true, Long.MIN_VALUE, Long.MAX_VALUE, null, null, null);
 
@@ -77,6 +78,28 @@ public record Domain(
     return digits == null || other.digits == null
         ? union
         : union.withDigits(digits.union(other.digits));
+  }
+
+  /** Returns the approximate heap size of {@code values} or {@code pattern}. */
+  public long getDetailBytes() {
+    if (values == null) {
+      return pattern == null ? 0 : pattern.getRetainedBytes();
+    }
+    long bytes = 0;
+    for (Bytes value : values) {
+      bytes += VALUE_OVERHEAD_BYTES + value.data().length;
+    }
+    return bytes;
+  }
+
+  /** Returns a domain that contains this one: with a pattern for values, if that is smaller. */
+  public Domain coarsen() {
+    Domain wider =
+        new Domain(
+            nullable, minimum, maximum, null, digits, values == null ? null : findPattern(values));
+    return wider.getDetailBytes() < getDetailBytes()
+        ? wider
+        : new Domain(nullable, minimum, maximum, null, digits, null);
   }
 
   private Domain mergeValues(Domain other) {

@@ -4,13 +4,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,8 @@ public record Acl(List<Grant> grants) {
       return new Grant(granteeId, grantorId, privilege, false);
     }
   }
+
+  private record Holder(long roleId, Privilege privilege) {}
 
   /** Returns the list of a new object: its owner has every privilege. */
   static Acl createInitial(ObjectKind kind, long ownerId) {
@@ -51,7 +56,8 @@ public record Acl(List<Grant> grants) {
   }
 
   /** Removes each of {@code removed}, or only the grant option of one that is grantable. */
-  Acl removeGrants(List<Grant> removed) {
+  Acl removeGrants(List<Grant> removedGrants) {
+    Set<Grant> removed = new HashSet<>(removedGrants);
     return new Acl(
         grants.stream()
             .filter(grant -> !removed.contains(grant.withoutOption()))
@@ -73,25 +79,43 @@ public record Acl(List<Grant> grants) {
 
   /** Keeps the grants to which a chain of grant options leads from {@code ownerId}. */
   Acl removeAbandonedGrants(long ownerId) {
+    Map<Holder, List<Grant>> unvisited =
+        grants.stream()
+            .collect(
+                Collectors.groupingBy(
+                    grant -> new Holder(grant.grantorId, grant.privilege),
+                    HashMap::new,
+                    Collectors.toList()));
     Set<Grant> reached = new HashSet<>();
     Deque<Grant> pending =
         new ArrayDeque<>(grants.stream().filter(grant -> grant.grantorId == ownerId).toList());
     while (!pending.isEmpty()) {
       Grant source = pending.remove();
       if (reached.add(source) && source.grantable) {
-        grants.stream()
-            .filter(
-                grant -> grant.grantorId == source.granteeId && grant.privilege == source.privilege)
-            .forEach(pending::add);
+        List<Grant> derived = unvisited.remove(new Holder(source.granteeId, source.privilege));
+        pending.addAll(Objects.requireNonNullElse(derived, List.of()));
       }
     }
     return new Acl(grants.stream().filter(reached::contains).toList());
   }
 
-  /** Returns whether {@code grant} gives an option to a role without which its grantor has none. */
-  boolean wouldFormCycle(Grant grant, long ownerId) {
-    return grant.grantable
-        && grant.grantorId != ownerId
+  /** Returns whether one of {@code added} gives an option to a role that its grantor depends on. */
+  boolean wouldFormCycle(List<Grant> added, long ownerId) {
+    Set<Long> grantorIds = grants.stream().map(Grant::grantorId).collect(Collectors.toSet());
+    // The answer is the same for all grantees that have granted nothing.
+    Set<Holder> checked = new HashSet<>();
+    return added.stream()
+        .filter(Grant::grantable)
+        .filter(
+            grant ->
+                grant.granteeId == grant.grantorId
+                    || grantorIds.contains(grant.granteeId)
+                    || checked.add(new Holder(grant.grantorId, grant.privilege)))
+        .anyMatch(grant -> wouldFormCycle(grant, ownerId));
+  }
+
+  private boolean wouldFormCycle(Grant grant, long ownerId) {
+    return grant.grantorId != ownerId
         && !removeGrantee(grant.granteeId)
             .addGrants(List.of(grant))
             .removeAbandonedGrants(ownerId)
@@ -132,6 +156,6 @@ public record Acl(List<Grant> grants) {
   }
 
   boolean hasSameGrants(Acl other) {
-    return Set.copyOf(grants).equals(Set.copyOf(other.grants));
+    return new HashSet<>(grants).equals(new HashSet<>(other.grants));
   }
 }

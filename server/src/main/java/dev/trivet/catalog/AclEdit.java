@@ -13,7 +13,7 @@ public record AclEdit(List<Acl.Grant> grants, boolean revoke, boolean cascade) {
     Acl edited = revoke ? acl.removeGrants(grants) : acl.addGrants(grants);
     Acl connected = edited.removeAbandonedGrants(ownerId);
     if (cascade || connected.equals(edited)) {
-      if (!revoke && grants.stream().anyMatch(grant -> acl.wouldFormCycle(grant, ownerId))) {
+      if (!revoke && acl.wouldFormCycle(grants, ownerId)) {
         throw new TrivetException(
             SqlState.INVALID_GRANT_OPERATION,
             "grant options cannot be granted back to your own grantor");

@@ -19,6 +19,12 @@ public record BackupManifest(
     List<ReplicaMap> replicaMaps,
     Map<String, CatalogState.LabelCommit> labels)
     implements CatalogObjects {
+  public BackupManifest {
+    tables = IndexedMap.copyOf(tables, Indexer.TABLES);
+    views = IndexedMap.copyOf(views, Indexer.VIEWS);
+    users = IndexedMap.copyOf(users, Indexer.USERS);
+  }
+
   public static BackupManifest of(CatalogState state) {
     Database database = state.database();
     for (Schema schema : state.database().schemas()) {

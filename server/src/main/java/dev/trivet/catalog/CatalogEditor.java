@@ -4,18 +4,17 @@ import dev.trivet.catalog.CatalogState.LabelCommit;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.node.DiskRecord;
-import dev.trivet.storage.statistics.SampleBudget;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredColumns;
 import dev.trivet.storage.table.StoredLoad;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -35,13 +34,13 @@ final class CatalogEditor {
   private final RefreshEditor refreshes;
   private final long version;
   private final long entryId;
-  private final Map<String, Table> tables;
+  private final WorkingMap<String, Table> tables;
   private final ObjectEditor objects;
   private final RetentionEditor retention;
   private final Map<Long, ReplicaMap> replicaMaps;
   private final Map<Long, LoadRecord> runningLoads;
   private final List<LoadRecord> loadHistory;
-  private Map<String, LabelCommit> labels;
+  private final WorkingMap<String, LabelCommit> labels;
   private List<String> foreignNodeIds;
   private CatalogHistory history;
   private RemovalState removals;
@@ -65,20 +64,30 @@ final class CatalogEditor {
     replicaMaps = new HashMap<>(state.replicaMaps());
     runningLoads = new HashMap<>(state.runningLoads());
     loadHistory = new ArrayList<>(state.loadHistory());
-    labels = state.labels();
+    labels = new WorkingMap<>(state.labels(), Indexer.LABELS);
     removals = state.removals();
     disksByNode = state.disksByNode();
     lacksSingleRecord = state.lacksSingleRecord();
   }
 
+  static Optional<Table> findTable(Map<String, Table> tables, long tableId) {
+    return Indexer.TABLES.findValues(tables, IndexKey.Kind.OBJECT.createKey(tableId)).findFirst();
+  }
+
   static Table getTable(Map<String, Table> tables, long tableId) {
-    return tables.values().stream()
-        .filter(table -> table.id() == tableId)
-        .findAny()
+    return findTable(tables, tableId)
         .orElseThrow(() -> createConflict("table %d was dropped by another transaction", tableId));
   }
 
-  void applyChange(Change change) {
+  /** Runs {@code checkpoint} before each change, and before each edit of an object. */
+  void applyChanges(List<? extends Change> changes, Runnable checkpoint) {
+    for (Change change : changes) {
+      checkpoint.run();
+      applyChange(change, checkpoint);
+    }
+  }
+
+  private void applyChange(Change change, Runnable checkpoint) {
     switch (change) {
       case Change.Initialize initialize -> initializeCatalog(initialize);
       case Change.ReplaceNodes replace ->
@@ -116,7 +125,12 @@ final class CatalogEditor {
       case Change.RefreshView refresh -> refreshes.refreshView(refresh);
       case Change.PutUser put -> objects.putUser(put.user(), put.replace());
       case Change.DropUser drop -> objects.dropUser(drop.name());
-      case Change.EditObjects edit -> edit.edits().forEach(objects::applyEdit);
+      case Change.EditObjects edit -> {
+        for (ObjectEdit each : edit.edits()) {
+          checkpoint.run();
+          objects.applyEdit(each);
+        }
+      }
       case Change.BeginLoad begin -> runningLoads.put(entryId, begin.load().withId(entryId));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
       case Change.SkipLoad skip -> skippedLabel = skip.label();
@@ -146,61 +160,60 @@ final class CatalogEditor {
     preconditions.forEach(precondition -> precondition.checkState(initialState));
     verifiedLabels.forEach(this::storeChecksum);
     refreshes.finishEntry();
-    ColumnEdits.removeDanglingKeys(tables);
-    SampleBudget.limitSamples(
-        tables.values().stream().sorted(Comparator.comparingLong(Table::id)).toList(),
-        Table::statistics,
-        (table, shrunk) -> tables.put(table.getKey(), table.withLoads(table.loads(), shrunk)));
+    ColumnEdits.removeDanglingKeys(tables, initialState.tables());
     Retention newRetention = retention.buildRetention();
-    Set<Long> usedMapIds =
-        Stream.concat(
-                tables.values().stream().flatMap(Table::streamStoredLoads),
-                newRetention.streamStoredLoads())
-            .map(StoredLoad::replicaMapId)
-            .collect(Collectors.toSet());
-    replicaMaps.keySet().retainAll(usedMapIds);
+    replicaMaps.keySet().removeIf(mapId -> !usesReplicaMap(mapId, newRetention));
     int firstKept = Math.max(0, loadHistory.size() - MAX_HISTORY_LENGTH);
     return new CatalogState(
         version,
         history,
         foreignNodeIds,
         placement,
-        Map.copyOf(tables),
-        Map.copyOf(objects.views()),
-        Map.copyOf(objects.users()),
+        finishMap(tables),
+        finishMap(objects.views()),
+        finishMap(objects.users()),
         objects.database(),
         Map.copyOf(replicaMaps),
         Map.copyOf(runningLoads),
         List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
-        labels,
+        finishMap(labels),
         null,
         lacksSingleRecord,
-        buildRemovalState(newRetention),
+        buildRemovalState(),
         disksByNode,
         newRetention);
   }
 
+  /** Each statement of a transaction applies its changes again, and needs no sizes. */
+  private <K extends Comparable<K>, V> Map<K, V> finishMap(WorkingMap<K, V> map) {
+    return entryId - version == CatalogHistory.NO_ID
+        ? map.getContents()
+        : map.getContents().limitStatistics();
+  }
+
+  private boolean usesReplicaMap(long mapId, Retention newRetention) {
+    IndexKey key = IndexKey.Kind.REPLICA_MAP.createKey(mapId);
+    return tables.getContents().containsIndexKey(key)
+        || IndexedMap.copyOf(newRetention.histories(), Indexer.HISTORIES).containsIndexKey(key);
+  }
+
   /** A start counts too, because the history does not say which workers have stored it. */
-  private RemovalState buildRemovalState(Retention newRetention) {
+  private RemovalState buildRemovalState() {
     if (CatalogHistory.isConfirmationOffset(entryId - version)) {
       return tables.values().stream().anyMatch(table -> !table.loads().isEmpty())
           ? removals.withStart(version)
           : removals;
     }
-    return collectChangedLoadIds(tables, initialState.tables())
-                .containsAll(collectChangedLoadIds(initialState.tables(), tables))
-            && newRetention.streamStoredLoads().count()
-                >= initialState.retention().streamStoredLoads().count()
+    return collectChangedLoadIds(tables).containsAll(collectChangedLoadIds(initialState.tables()))
+            && !retention.hasReleasedLoads()
         ? removals
         : removals.withRemoval(version);
   }
 
-  /** Returns the loads of those {@code tables} that are not the same object in {@code others}. */
-  @SuppressWarnings("ReferenceEquality")
-  private static Set<Long> collectChangedLoadIds(
-      Map<String, Table> tables, Map<String, Table> others) {
-    return tables.values().stream()
-        .filter(table -> table != others.get(table.getKey()))
+  /** Returns the loads that {@code source} has under the keys that this entry has changed. */
+  private Set<Long> collectChangedLoadIds(Map<String, Table> source) {
+    return tables.getContents().getChangedKeys().stream()
+        .flatMap(key -> Stream.ofNullable(source.get(key)))
         .flatMap(Table::streamStoredLoads)
         .map(StoredLoad::loadId)
         .collect(Collectors.toSet());
@@ -241,23 +254,14 @@ final class CatalogEditor {
         && rows.checksum() != null
         && !owner.checksums().containsKey(rows.tableId())
         && (!verify.isSkipped() || rows.checksum().rowCount() > 0)) {
-      putLabel(rows.label(), owner.withChecksum(rows.tableId(), rows.checksum()));
+      labels.put(rows.label(), owner.withChecksum(rows.tableId(), rows.checksum()));
     }
   }
 
   private void restoreLabels(Change.RestoreLabels restore) {
-    Map<String, LabelCommit> extended = new HashMap<>(labels);
     restore
         .labels()
-        .forEach((label, commit) -> extended.merge(label, commit, LabelCommit::addTablesOf));
-    labels = Collections.unmodifiableMap(extended);
-  }
-
-  private void putLabel(String label, LabelCommit commit) {
-    Map<String, LabelCommit> extended = new HashMap<>(labels);
-    extended.put(label, commit);
-    // Map.copyOf probes linearly, which is quadratic for labels with consecutive hash codes.
-    labels = Collections.unmodifiableMap(extended);
+        .forEach((label, commit) -> labels.merge(label, commit, LabelCommit::addTablesOf));
   }
 
   private void dropColumn(Table table, int columnIndex) {
@@ -385,7 +389,7 @@ final class CatalogEditor {
   }
 
   private StoredLoad assignLabelId(StoredLoad load, LoadRecord record) {
-    LabelCommit owner = Objects.requireNonNull(labels.get(record.label()));
+    LabelCommit owner = Objects.requireNonNull(labels.get(Objects.requireNonNull(record.label())));
     return load.withColumns(load.columns().withLabelId(owner.getLabelId()));
   }
 
@@ -402,7 +406,7 @@ final class CatalogEditor {
       return false;
     }
     if (!owner.tableIds().contains(record.tableId())) {
-      putLabel(label, owner.withTable(record.tableId()));
+      labels.put(label, owner.withTable(record.tableId()));
     }
     return true;
   }

@@ -1,6 +1,6 @@
 package dev.trivet.catalog;
 
-import java.util.Collection;
+import dev.trivet.catalog.IndexKey.Kind;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -34,19 +34,16 @@ public interface CatalogObjects {
   }
 
   default Optional<CatalogObject> findObject(long id) {
-    return findById(
-        id,
-        List.of(
-            List.of(database(), Schema.SYSTEM),
-            database().schemas(),
-            PredefinedRoles.ALL,
-            users().values(),
-            tables().values(),
-            views().values()));
+    return Stream.<CatalogObject>of(database(), Schema.SYSTEM)
+        .filter(object -> object.id() == id)
+        .findAny()
+        .or(() -> findRelation(id))
+        .or(() -> findRole(id))
+        .or(() -> database().findSchema(id));
   }
 
   default Optional<StoredRelation> findRelation(long id) {
-    return findById(id, List.of(tables().values(), views().values()));
+    return findRelations(Kind.OBJECT.createKey(id)).findFirst();
   }
 
   /** Returns the internal tables that store states of {@code refresh}. */
@@ -72,14 +69,16 @@ public interface CatalogObjects {
 
   /** Returns the relations of a schema, in order of name. */
   default List<StoredRelation> listRelations(long schemaId) {
-    return streamRelations()
-        .filter(relation -> relation.getSchemaId() == schemaId)
+    return findRelations(Kind.SCHEMA.createKey(schemaId))
         .sorted(Comparator.comparing(StoredRelation::name))
         .toList();
   }
 
   default Optional<User> findRole(long id) {
-    return findById(id, List.of(PredefinedRoles.ALL, users().values()));
+    return PredefinedRoles.ALL.stream()
+        .filter(role -> role.id() == id)
+        .findAny()
+        .or(() -> Indexer.USERS.findValues(users(), Kind.OBJECT.createKey(id)).findAny());
   }
 
   default Optional<User> findRole(String name) {
@@ -100,23 +99,25 @@ public interface CatalogObjects {
 
   /** Returns the queries of all kinds of views that name {@code relationId}, in order of key. */
   default List<View> findDependents(long relationId) {
-    return streamRelations()
+    return findRelations(Kind.INPUT.createKey(relationId))
         .flatMap(relation -> relation.findQuery().stream())
-        .filter(view -> view.dependencyIds().contains(relationId))
         .sorted(Comparator.comparing(View::getKey))
         .toList();
   }
 
-  /** A statement on all tables calls this for each, so it avoids the overhead of a stream. */
-  private static <T extends CatalogObject> Optional<T> findById(
-      long id, List<Collection<? extends T>> groups) {
-    for (Collection<? extends T> group : groups) {
-      for (T object : group) {
-        if (object.id() == id) {
-          return Optional.of(object);
-        }
-      }
-    }
-    return Optional.empty();
+  /** Returns a superset of the objects that {@code roleId} owns or whose grants name it. */
+  default Stream<CatalogObject> streamObjectsOfRole(long roleId) {
+    IndexKey key = Kind.ROLE.createKey(roleId);
+    return Stream.of(
+            Stream.of(database()),
+            database().schemas().stream(),
+            Indexer.USERS.findValues(users(), key),
+            findRelations(key))
+        .flatMap(objects -> objects);
+  }
+
+  private Stream<StoredRelation> findRelations(IndexKey key) {
+    return Stream.concat(
+        Indexer.TABLES.findValues(tables(), key), Indexer.VIEWS.findValues(views(), key));
   }
 }

@@ -2,6 +2,7 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.node.DiskRecord;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.ReplicaMap;
@@ -192,6 +193,10 @@ public record CatalogState(
     // Snapshots of formats 1 to 5 have none.
     disksByNode = Objects.requireNonNullElse(disksByNode, Map.of());
     retention = Objects.requireNonNullElse(retention, Retention.NONE);
+    tables = IndexedMap.copyOf(tables, Indexer.TABLES);
+    views = IndexedMap.copyOf(views, Indexer.VIEWS);
+    users = IndexedMap.copyOf(users, Indexer.USERS);
+    labels = IndexedMap.copyOf(labels, Indexer.LABELS);
     if (lastRemoval != null) {
       removals = removals.withConfirmation(lastRemoval);
       lastRemoval = null;
@@ -272,6 +277,16 @@ public record CatalogState(
                     .map(TableHistory.DroppedTable::table));
   }
 
+  /** Returns the approximate heap of all that statements can add to the catalog. */
+  public long estimateHeapBytes() {
+    return HeapSize.estimateBytes(database)
+        + IndexedMap.copyOf(tables, Indexer.TABLES).estimateHeapBytes()
+        + IndexedMap.copyOf(views, Indexer.VIEWS).estimateHeapBytes()
+        + IndexedMap.copyOf(users, Indexer.USERS).estimateHeapBytes()
+        + IndexedMap.copyOf(labels, Indexer.LABELS).estimateHeapBytes()
+        + IndexedMap.copyOf(retention.histories(), Indexer.HISTORIES).estimateHeapBytes();
+  }
+
   public ReplicaMap getReplicaMap(StoredLoad load) {
     return Objects.requireNonNull(replicaMaps.get(load.replicaMapId()));
   }
@@ -288,10 +303,10 @@ public record CatalogState(
    * addedMaps}.
    */
   public CatalogState replaceTables(List<Table> newTables, List<ReplicaMap> addedMaps) {
-    Map<String, Table> allTables = new HashMap<>(tables);
+    Map<String, Table> allTables = new WorkingMap<>(tables, Indexer.TABLES);
     newTables.forEach(table -> allTables.put(table.getKey(), table));
-    Map<String, View> otherViews = new HashMap<>(views);
-    otherViews.keySet().removeAll(allTables.keySet());
+    Map<String, View> otherViews = new WorkingMap<>(views, Indexer.VIEWS);
+    newTables.forEach(table -> otherViews.remove(table.getKey()));
     Map<Long, ReplicaMap> allMaps = new HashMap<>(replicaMaps);
     addedMaps.forEach(map -> allMaps.put(map.id(), map));
     return new CatalogState(
@@ -314,9 +329,11 @@ public record CatalogState(
         retention);
   }
 
-  /** Returns a transaction's view of its uncommitted {@code changes}. */
+  /** Returns a transaction's view of its uncommitted {@code changes}. It can be canceled. */
   public CatalogState applyChanges(List<? extends Change> changes) {
-    return applyEntry(CatalogHistory.NO_ID, changes);
+    CatalogEditor editor = new CatalogEditor(this, CatalogHistory.NO_ID, RetentionEditor.NO_TIME);
+    editor.applyChanges(changes, TimeSlice::checkpoint);
+    return editor.buildState();
   }
 
   /** Applies an entry without a clock reading. */
@@ -327,7 +344,8 @@ public record CatalogState(
   /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
   public CatalogState applyEntry(long idOffset, long clockMicros, List<? extends Change> changes) {
     CatalogEditor editor = new CatalogEditor(this, idOffset, clockMicros);
-    changes.forEach(editor::applyChange);
+    // An interrupt must not become an outcome that other coordinators do not have.
+    editor.applyChanges(changes, () -> {});
     return editor.buildState();
   }
 }

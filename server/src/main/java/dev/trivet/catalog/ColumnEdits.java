@@ -10,8 +10,7 @@ import dev.trivet.storage.table.TableLayout.Distribution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -90,22 +89,31 @@ final class ColumnEdits {
   }
 
   /** Removes each foreign key whose table or key no longer exists. */
-  static void removeDanglingKeys(Map<String, Table> tables) {
-    List<Table> referrers =
-        tables.values().stream().filter(table -> table.getConstraints().hasForeignKey()).toList();
-    if (referrers.isEmpty()) {
-      return;
+  static void removeDanglingKeys(WorkingMap<String, Table> tables, Map<String, Table> initial) {
+    Map<String, Table> referrers = new TreeMap<>();
+    for (String key : tables.getContents().getChangedKeys()) {
+      Table table = tables.get(key);
+      Table previous = initial.get(key);
+      if (table != null && table.getConstraints().hasForeignKey()) {
+        referrers.put(key, table);
+      }
+      if (previous != null
+          && (table == null
+              || table.id() != previous.id()
+              || !table.getConstraints().keys().equals(previous.getConstraints().keys()))) {
+        Indexer.TABLES
+            .findValues(tables, IndexKey.Kind.REFERENCED_TABLE.createKey(previous.id()))
+            .forEach(referrer -> referrers.put(referrer.getKey(), referrer));
+      }
     }
-    Map<Long, Table> tablesById =
-        tables.values().stream().collect(Collectors.toMap(Table::id, table -> table));
-    for (Table table : referrers) {
+    for (Table table : referrers.values()) {
       TableConstraints remaining =
           table
               .getConstraints()
               .removeKeys(
                   key ->
                       key.reference() != null
-                          && Optional.ofNullable(tablesById.get(key.reference().tableId()))
+                          && CatalogEditor.findTable(tables, key.reference().tableId())
                               .flatMap(key.reference()::findKey)
                               .isEmpty());
       if (!remaining.equals(table.getConstraints())) {

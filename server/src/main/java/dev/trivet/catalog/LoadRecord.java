@@ -22,6 +22,12 @@ public record LoadRecord(
     boolean deletion,
     State state,
     long rowCount) {
+  public LoadRecord {
+    // The catalog keeps one record for each label.
+    tableName = tableName.intern();
+    coordinatorId = coordinatorId.intern();
+  }
+
   /** A load leaves {@code RUNNING} once, by a catalog entry. */
   public enum State {
     RUNNING,

@@ -5,7 +5,6 @@ import dev.trivet.columnar.TrivetException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +17,15 @@ import java.util.stream.Stream;
 
 /** The objects of {@link CatalogEditor}'s working copy. It must be deterministic too. */
 final class ObjectEditor implements CatalogObjects {
-  private final Map<String, Table> tables;
-  private final Map<String, View> views;
-  private final Map<String, User> users;
+  private final WorkingMap<String, Table> tables;
+  private final WorkingMap<String, View> views;
+  private final WorkingMap<String, User> users;
   private Database database;
 
   ObjectEditor(CatalogState state) {
-    tables = new HashMap<>(state.tables());
-    views = new HashMap<>(state.views());
-    users = new HashMap<>(state.users());
+    tables = new WorkingMap<>(state.tables(), Indexer.TABLES);
+    views = new WorkingMap<>(state.views(), Indexer.VIEWS);
+    users = new WorkingMap<>(state.users(), Indexer.USERS);
     database = state.database();
   }
 
@@ -36,17 +35,17 @@ final class ObjectEditor implements CatalogObjects {
   }
 
   @Override
-  public Map<String, Table> tables() {
+  public WorkingMap<String, Table> tables() {
     return tables;
   }
 
   @Override
-  public Map<String, View> views() {
+  public WorkingMap<String, View> views() {
     return views;
   }
 
   @Override
-  public Map<String, User> users() {
+  public WorkingMap<String, User> users() {
     return users;
   }
 
@@ -123,7 +122,10 @@ final class ObjectEditor implements CatalogObjects {
 
   /** Omits the grants of the roles that were dropped since {@code table} was. */
   void restoreTable(Table table, Change.UndropTable undrop) {
-    Map<Long, Long> roleIds = streamRoles().collect(Collectors.toMap(User::id, User::id));
+    Map<Long, Long> roleIds =
+        Indexer.TABLES.listIndexKeys(table).stream()
+            .filter(key -> key.kind() == IndexKey.Kind.ROLE && findRole(key.id()).isPresent())
+            .collect(Collectors.toMap(IndexKey::id, IndexKey::id));
     addRelation(
         table.withProperties(
             table.properties().withSchema(undrop.schemaId()).mapRoles(roleIds, undrop.ownerId())));
@@ -201,7 +203,9 @@ final class ObjectEditor implements CatalogObjects {
           "role \"%s\" cannot be dropped because it %s: use REASSIGN OWNED and DROP OWNED"
               .formatted(name, dependent.get()));
     }
-    List.copyOf(users.values()).forEach(member -> revokeRole(roleId, member, false));
+    Indexer.USERS
+        .findValues(users, IndexKey.Kind.MEMBERSHIP.createKey(roleId))
+        .forEach(member -> revokeRole(roleId, member, false));
   }
 
   /** Also throws if the schema was dropped. */
@@ -257,7 +261,7 @@ final class ObjectEditor implements CatalogObjects {
   }
 
   private void requireSuperuser() {
-    if (users.values().stream().noneMatch(user -> user.superuser() && !user.noLogin())) {
+    if (!users.getContents().containsIndexKey(IndexKey.ADMINISTRATORS)) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "at least one superuser must remain able to log in");
@@ -266,7 +270,7 @@ final class ObjectEditor implements CatalogObjects {
 
   private Optional<String> findRoleDependent(long roleId) {
     return Stream.concat(
-            streamObjects()
+            streamObjectsOfRole(roleId)
                 .filter(
                     object -> object.getOwnerId() == roleId || object.getAcl().refersToRole(roleId))
                 .map(

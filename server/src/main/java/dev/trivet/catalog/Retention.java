@@ -23,6 +23,10 @@ import java.util.stream.Stream;
 public record Retention(long commitMicros, long startMicros, Map<Long, TableHistory> histories) {
   public static final Retention NONE = new Retention(0, 0, Map.of());
 
+  public Retention {
+    histories = IndexedMap.copyOf(histories, Indexer.HISTORIES);
+  }
+
   /** Returns whether changes of {@code table} are recorded. */
   public static boolean coversTable(Table table, Database database) {
     return database

@@ -1,13 +1,11 @@
 package dev.trivet.catalog;
 
 import dev.trivet.storage.table.StoredLoad;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The {@link Retention} of {@link CatalogEditor}'s working copy. It must be deterministic too. */
 final class RetentionEditor {
@@ -17,7 +15,8 @@ final class RetentionEditor {
   private final CatalogObjects objects;
   private final long commitMicros;
   private final boolean isRecording;
-  private final Map<Long, TableHistory> histories;
+  private final Retention initial;
+  private final WorkingMap<Long, TableHistory> histories;
   private final Map<Long, HistoryEditor> editors = new HashMap<>();
   private long startMicros;
 
@@ -26,7 +25,8 @@ final class RetentionEditor {
     boolean hasTimes = retention.commitMicros() != NO_TIME;
     commitMicros = hasTimes ? Math.max(retention.commitMicros() + 1, clockMicros) : clockMicros;
     isRecording = hasTimes && SystemSetting.RETENTION.getValue(objects) > 0;
-    histories = new HashMap<>(retention.histories());
+    initial = retention;
+    histories = new WorkingMap<>(retention.histories(), Indexer.HISTORIES);
     startMicros = retention.startMicros();
   }
 
@@ -58,7 +58,12 @@ final class RetentionEditor {
   void releaseHistory(Change.ReleaseHistory release) {
     finishEditors();
     startMicros = Math.max(startMicros, Math.min(release.untilMicros(), commitMicros));
-    for (long tableId : List.copyOf(histories.keySet())) {
+    Set<Long> tableIds = new TreeSet<>(release.untilMicrosByTable().keySet());
+    histories
+        .getContents()
+        .findKeysUpTo(IndexKey.Kind.EXPIRY.createKey(startMicros))
+        .forEach(tableIds::add);
+    for (long tableId : tableIds) {
       long micros = Math.max(startMicros, release.untilMicrosByTable().getOrDefault(tableId, 0L));
       histories.computeIfPresent(
           tableId,
@@ -73,12 +78,31 @@ final class RetentionEditor {
   }
 
   Retention buildRetention() {
-    if (!isRecording || SystemSetting.RETENTION.getValue(objects) == 0) {
+    if (!keepsHistories()) {
       return new Retention(commitMicros, commitMicros, Map.of());
     }
     finishEditors();
-    // Map.copyOf probes linearly, which is quadratic for consecutive ids.
-    return new Retention(commitMicros, startMicros, Collections.unmodifiableMap(histories));
+    return new Retention(commitMicros, startMicros, histories.getContents().limitStatistics());
+  }
+
+  /** Returns whether the result of {@link #buildRetention} has fewer loads than before. */
+  boolean hasReleasedLoads() {
+    if (!keepsHistories()) {
+      return initial.streamStoredLoads().findAny().isPresent();
+    }
+    Set<Long> tableIds = histories.getContents().getChangedKeys();
+    return countLoads(histories, tableIds) < countLoads(initial.histories(), tableIds);
+  }
+
+  private static long countLoads(Map<Long, TableHistory> histories, Set<Long> tableIds) {
+    return tableIds.stream()
+        .map(tableId -> histories.getOrDefault(tableId, TableHistory.EMPTY))
+        .flatMap(TableHistory::streamStoredLoads)
+        .count();
+  }
+
+  private boolean keepsHistories() {
+    return isRecording && SystemSetting.RETENTION.getValue(objects) > 0;
   }
 
   private HistoryEditor getEditor(long tableId) {
@@ -88,13 +112,6 @@ final class RetentionEditor {
   }
 
   private void finishEditors() {
-    if (editors.isEmpty()) {
-      return;
-    }
-    Map<Long, Table> tablesById =
-        objects.tables().values().stream()
-            .filter(table -> editors.containsKey(table.id()))
-            .collect(Collectors.toMap(Table::id, table -> table));
     editors.forEach(
         (tableId, editor) ->
             histories.compute(
@@ -102,7 +119,7 @@ final class RetentionEditor {
                 (_, _) ->
                     editor
                         .buildHistory(
-                            Stream.ofNullable(tablesById.get(tableId))
+                            CatalogEditor.findTable(objects.tables(), tableId).stream()
                                 .flatMap(Table::streamStoredLoads))
                         .orElse(null)));
     editors.clear();

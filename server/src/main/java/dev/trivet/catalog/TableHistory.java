@@ -114,6 +114,31 @@ public record TableHistory(
                 dropped.table.mapStoredLoads(mapper), dropped.schemaName, dropped.dropMicros));
   }
 
+  List<TableStatistics> listStatistics() {
+    return Stream.concat(
+            Stream.ofNullable(removedStatistics),
+            Stream.ofNullable(dropped).map(drop -> drop.table.statistics()))
+        .toList();
+  }
+
+  /** Returns this history with {@code mapper} applied to each of {@link #listStatistics}. */
+  TableHistory mapStatistics(UnaryOperator<TableStatistics> mapper) {
+    return new TableHistory(
+        startMicros,
+        commits,
+        commitRanges,
+        loads,
+        deletionLoads,
+        removedStatistics == null ? null : mapper.apply(removedStatistics),
+        absences,
+        dropped == null
+            ? null
+            : new DroppedTable(
+                Indexer.TABLES.mapStatistics(dropped.table, mapper),
+                dropped.schemaName,
+                dropped.dropMicros));
+  }
+
   /**
    * Returns what the times from {@code micros} on need: nothing if the table was dropped by then.
    */

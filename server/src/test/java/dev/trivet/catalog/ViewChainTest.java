@@ -25,6 +25,12 @@ class ViewChainTest {
         .hasMessage("view \"step_200\" would depend on itself");
   }
 
+  @Test
+  void cascadeNeedsNoStackFrameForEachView() {
+    CatalogState state = createChain(10_000);
+    assertThat(state.applyChanges(List.of(new Change.DropTable(TABLE_ID, true))).views()).isEmpty();
+  }
+
   private static CatalogState createChain(int viewCount) {
     TableLayout layout =
         TableLayout.of(

@@ -30,6 +30,7 @@ public record ColumnStatistics(
     long storedBytes,
     @Nullable Integer referenceIndex) {
   static final int MAX_FREQUENT_VALUE_COUNT = 16;
+  private static final long FREQUENT_VALUE_BYTES = 36;
 
   /** A value and an estimate of its row count. */
   public record FrequentValue(long value, long rowCount) {}
@@ -123,11 +124,35 @@ public record ColumnStatistics(
         storedBytes >= other.storedBytes ? referenceIndex : other.referenceIndex);
   }
 
+  /** Returns the heap size of the listed values, the pattern, a fine sketch and frequent values. */
+  long getDetailBytes() {
+    return domain.getDetailBytes() + distinct.getDetailBytes() + getFrequentValueBytes();
+  }
+
+  /** Reduces the largest part of {@link #getDetailBytes}, which must be positive. */
+  ColumnStatistics coarsen() {
+    boolean reducesDomain =
+        domain.getDetailBytes() > Math.max(distinct.getDetailBytes(), getFrequentValueBytes());
+    boolean reducesSketch = !reducesDomain && distinct.getDetailBytes() > getFrequentValueBytes();
+    return new ColumnStatistics(
+        reducesDomain ? domain.coarsen() : domain,
+        nullCount,
+        reducesSketch ? distinct.coarsen() : distinct,
+        reducesDomain || reducesSketch ? frequentValues : List.of(),
+        valueBytes,
+        storedBytes,
+        referenceIndex);
+  }
+
   static List<FrequentValue> selectMostFrequent(Stream<FrequentValue> candidates) {
     return candidates
         .sorted(Comparator.comparingLong(FrequentValue::rowCount).reversed())
         .limit(MAX_FREQUENT_VALUE_COUNT)
         .toList();
+  }
+
+  private long getFrequentValueBytes() {
+    return FREQUENT_VALUE_BYTES * frequentValues.size();
   }
 
   private ObservedDomain getObservedDomain() {

@@ -6,12 +6,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
- * Bounds the total size of the row samples in the catalog, and in one of its entries. Below the
- * budget no sample is cut. Above it, each table's share follows the square root of its size, since
- * a wrong estimate for a larger table costs more.
+ * Bounds the total size of the row samples in one entry of the catalog. Below the budget no sample
+ * is cut. Above it, each table's share follows the square root of its size, since a wrong estimate
+ * for a larger table costs more.
  */
 public final class SampleBudget {
-  private static final long MAX_BYTES = 8 << 20;
+  static final long MAX_BYTES = 8 << 20;
 
   /** Below {@link #MAX_BYTES}, so that not every later load cuts all samples again. */
   private static final long TARGET_BYTES = 6 << 20;
@@ -49,7 +49,8 @@ public final class SampleBudget {
     return table.sample().data().length;
   }
 
-  private static long getWeight(TableStatistics table) {
+  /** Returns the table's relative share of a budget. */
+  public static long getWeight(TableStatistics table) {
     return 1 + (long) Math.sqrt((double) table.rowCount() * table.types().size());
   }
 }

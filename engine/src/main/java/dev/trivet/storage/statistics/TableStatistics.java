@@ -28,8 +28,8 @@ import java.util.stream.Stream;
  * @param distinctKeys the distinct distribution keys of a hash-distributed table, all key columns
  *     together; otherwise empty
  * @param sample up to {@link #SAMPLE_ROW_COUNT} uniformly drawn rows in random order, so that every
- *     prefix is a uniform sample too; all rows of a smaller table, unless the {@link SampleBudget}
- *     is exceeded. Long text is truncated, so it serves only for estimates.
+ *     prefix is a uniform sample too; all rows of a smaller table, unless a budget ({@link
+ *     StatisticsDetail}) is exceeded. Long text is truncated, so it serves only for estimates.
  */
 public record TableStatistics(
     List<DataType> types,

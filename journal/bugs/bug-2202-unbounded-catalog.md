@@ -1,0 +1,16 @@
+# Bug 2202: dropped tables exhausted every coordinator's heap
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After about 100 cycles of `CREATE TABLE AS` and `DROP TABLE` with 1,000 text columns, all coordinators
+exited with `OutOfMemoryError`, and again at each start.
+
+**Cause.** Only the samples of live tables had a budget. A column's list of values took up to 20 KB, in a live or a dropped table.
+
+**Fix.** `StatisticsDetail` gives samples and column details a budget each, for live tables and again for retained ones. Over
+a budget, the state machine halves the detail of the table that has most of it for its size. That also applies when it replays an
+earlier release's log. Only estimates and the width of domains change, so each entry keeps its outcome.
+
+**Test.** `CatalogGrowthTest`.
+
+**Cost.** Beyond a budget, estimates are coarser, and text columns are packed less tightly, until the table is emptied.
