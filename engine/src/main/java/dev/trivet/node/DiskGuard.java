@@ -10,6 +10,7 @@ import dev.trivet.node.DiskMessages.GetDiskStatus;
 import dev.trivet.node.DiskMessages.GetKnownDisks;
 import dev.trivet.node.DiskMessages.KnownDisks;
 import dev.trivet.node.DiskMessages.PutDiskRecords;
+import dev.trivet.storage.Storage;
 import dev.trivet.storage.file.DiskCheck;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps table data out of a data directory whose disk is absent, where a later mount would hide it.
  * It compares each {@link DirectoryState} with the catalog's {@link DiskRecord}, and has the
- * catalog record a new disk before that stores anything. Reads need no check.
+ * catalog record a new disk before that stores anything. Reads need no check, but the sections of a
+ * disk that is gone must leave the inventory.
  */
 public final class DiskGuard implements DiskCheck, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskGuard.class);
@@ -37,12 +39,15 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   /** Exceeds an election of the catalog's leader. */
   private static final Duration RECORD_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration FILE_CHECK_INTERVAL = Duration.ofSeconds(5);
+
   /** Both maps are by the root of a disk. */
   private record Verdicts(Map<Path, DiskRecord> accepted, Map<Path, String> refusals) {}
 
   private record CatalogReply(String coordinatorId, KnownDisks known) {}
 
   private final Node node;
+  private final Storage storage;
   private final Transport transport;
   private final Function<Path, String> readFileSystemId;
   private final Duration callTimeout;
@@ -53,12 +58,16 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   private final AtomicBoolean isCheckDue = new AtomicBoolean(true);
   private volatile Verdicts verdicts = new Verdicts(Map.of(), Map.of());
   private volatile Runnable changeListener = () -> {};
+  private volatile Runnable missingFileListener = () -> {};
   private volatile boolean isClusterConfirmed;
+  private long lastFileCheckNanos;
 
   /** {@code readFileSystemId} is {@link FileSystemId#readId}, except in tests. */
-  public DiskGuard(Node node, Function<Path, String> readFileSystemId) {
+  public DiskGuard(Node node, Storage storage, Function<Path, String> readFileSystemId) {
     this.node = node;
+    this.storage = storage;
     this.readFileSystemId = readFileSystemId;
+    lastFileCheckNanos = node.getClock().getNanoTime();
     transport = node.getTransport();
     NodeConfig config = node.getConfig();
     callTimeout = config.timing().failureTimeout();
@@ -107,8 +116,12 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     checks.close();
   }
 
-  /** Runs {@code listener} after {@link #hasUsableDisk} or {@link #isRecorded} has changed. */
-  void startChecks(Runnable listener) {
+  /**
+   * Runs {@code listener} after {@link #hasUsableDisk} or {@link #isRecorded} has changed, and
+   * {@code onMissingFiles} after sections have become suspect.
+   */
+  void startChecks(Runnable listener, Runnable onMissingFiles) {
+    missingFileListener = onMissingFiles;
     changeListener = listener;
     var _ = firstRecord.thenRun(listener);
     checks.start();
@@ -142,7 +155,19 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
         verdicts.refusals.values().stream().sorted().toList());
   }
 
+  private void checkFiles() {
+    lastFileCheckNanos = node.getClock().getNanoTime();
+    if (storage.markMissingFiles()) {
+      // An emptied directory needs its id again.
+      isCheckDue.set(true);
+      missingFileListener.run();
+    }
+  }
+
   private void pollDisks() {
+    if (node.getClock().getNanoTime() - lastFileCheckNanos >= FILE_CHECK_INTERVAL.toNanos()) {
+      checkFiles();
+    }
     if ((isClusterConfirmed || startedEmpty)
         && (isCheckDue.getAndSet(false)
             || !isRecorded()
@@ -157,7 +182,8 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     }
   }
 
-  private boolean isOnAcceptedFileSystem(Disk disk) {
+  @Override
+  public boolean isOnAcceptedFileSystem(Disk disk) {
     DiskRecord accepted = verdicts.accepted.get(disk.getRoot());
     try {
       return accepted != null
@@ -190,6 +216,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     if (!next.equals(verdicts)) {
       next.refusals.values().forEach(LOG::error);
       LOG.info("table data is stored on {}", next.accepted.values());
+      checkFiles();
       verdicts = next;
       changeListener.run();
     }

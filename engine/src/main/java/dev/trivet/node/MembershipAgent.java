@@ -109,7 +109,7 @@ public final class MembershipAgent implements AutoCloseable {
     transport.register(CalibrateWorker.class, this::calibrateWorker);
     transport.addDisconnectListener(this::acceptDisconnect);
     heartbeats.start();
-    diskGuard.startChecks(this::triggerHeartbeats);
+    diskGuard.startChecks(this::triggerHeartbeats, this::reportMissingFiles);
     slowdownMonitor = new SlowdownMonitor(rateService, this::triggerHeartbeats);
   }
 
@@ -181,6 +181,12 @@ public final class MembershipAgent implements AutoCloseable {
       quietIntervalCount.set(0);
     }
     return quietIntervalCount.getAndIncrement();
+  }
+
+  /** Leaves the state {@code ready}, which makes the leader read this worker's inventory. */
+  private void reportMissingFiles() {
+    caughtUp = false;
+    triggerHeartbeats();
   }
 
   private void triggerHeartbeats() {

@@ -7,6 +7,7 @@ import dev.trivet.io.message.Request;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.table.StorageMessages.Inventory;
 import dev.trivet.storage.table.StorageMessages.LoadInventory;
+import dev.trivet.storage.table.TableSpace;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -66,8 +67,12 @@ public final class SpaceGuard {
     long startNanos = clock.getNanoTime();
     while (true) {
       Inventory inventory = storage.listInventory();
-      capacityBytes = inventory.getCapacityBytes();
-      if (inventory.freeBytes() - bytes >= MIN_FREE_FRACTION * capacityBytes) {
+      TableSpace space = inventory.space();
+      if (space.equals(TableSpace.UNKNOWN)) {
+        return;
+      }
+      capacityBytes = space.capacityBytes();
+      if (space.computeShortageBytes(MIN_FREE_FRACTION) + bytes <= 0) {
         return;
       }
       if (clock.getSecondsSince(startNanos) > RELEASE_TIMEOUT.toSeconds()

@@ -251,6 +251,11 @@ public final class Storage implements AutoCloseable {
     diskSet.setDiskCheck(check);
   }
 
+  /** See {@link SectionStore#markMissingFiles}. */
+  public boolean markMissingFiles() {
+    return store.markMissingFiles();
+  }
+
   public static boolean hasDataFiles(Disk disk) {
     return !disk.list(StripedFile.DIRECTORY).isEmpty();
   }
@@ -309,6 +314,7 @@ public final class Storage implements AutoCloseable {
         staging.listLoadIds(),
         historyFile.getHistory(),
         diskSet.getFreeBytes(),
+        store.measureSpace(),
         removalFile.getVersion(),
         removalFile.getMissingLoadIds());
   }

@@ -62,7 +62,7 @@ public final class Worker implements AutoCloseable {
                 cache,
                 cpu,
                 /* needsAdmission= */ true));
-    DiskGuard diskGuard = node.addService(new DiskGuard(node, readFileSystemId));
+    DiskGuard diskGuard = node.addService(new DiskGuard(node, storage, readFileSystemId));
     storage.setDiskCheck(diskGuard);
     SpaceGuard spaceGuard = new SpaceGuard(node, storage);
     node.getDisks().forEach(disk -> disk.setSpaceGuard(spaceGuard::awaitSpace));

@@ -8,9 +8,11 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.Deletions;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -256,6 +258,33 @@ public sealed interface Precondition {
       if (object != null && object.getOwnerId() != ownerId) {
         throw createConflict(
             "another transaction has changed the owner of %s", object.formatName());
+      }
+    }
+  }
+
+  /**
+   * {@code trivet.retention} has this value, and these tables have neither been dropped nor
+   * restored.
+   *
+   * @param dropMicrosByTable 0 for a table that is not dropped
+   */
+  record SameRetention(long retentionMillis, Map<Long, Long> dropMicrosByTable)
+      implements Precondition {
+    public static SameRetention of(CatalogState state, Collection<Long> tableIds) {
+      Map<Long, Long> dropMicrosByTable = new TreeMap<>();
+      for (long tableId : tableIds) {
+        TableHistory.DroppedTable dropped = state.retention().getHistory(tableId).dropped();
+        dropMicrosByTable.put(tableId, dropped == null ? 0 : dropped.dropMicros());
+      }
+      return new SameRetention(SystemSetting.RETENTION.getValue(state), dropMicrosByTable);
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      if (!equals(of(state, dropMicrosByTable.keySet()))) {
+        throw createConflict(
+            "another transaction has changed %s, or has dropped or restored a table",
+            SystemSetting.RETENTION.getName());
       }
     }
   }

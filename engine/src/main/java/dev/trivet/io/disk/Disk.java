@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -159,8 +160,25 @@ public final class Disk {
 
   /** Returns the space that new files can use, or 0 if the disk cannot tell. */
   public long getFreeBytes() {
-    long limitBytes = Math.min(faults.maxFreeBytes, getRemainingCapacity());
-    return Math.min(limitBytes, trackOperation(0, root.toFile()::getUsableSpace));
+    return findFreeBytes().orElse(0);
+  }
+
+  /**
+   * Like {@link #getFreeBytes}, for a decision that must distinguish a failure from a full disk.
+   */
+  public OptionalLong findFreeBytes() {
+    File directory = root.toFile();
+    long usableBytes = trackOperation(0, directory::getUsableSpace);
+    if (usableBytes == 0) {
+      // File reports each error as 0. FileStore throws, but first parses the mount table.
+      try {
+        usableBytes = runOperation("inspect", "", () -> Files.getFileStore(root).getUsableSpace());
+      } catch (TrivetException _) {
+        return OptionalLong.empty();
+      }
+    }
+    return OptionalLong.of(
+        Math.min(usableBytes, Math.min(faults.maxFreeBytes, getRemainingCapacity())));
   }
 
   /** Injects a small device: a write that takes the files' total beyond this fails. */

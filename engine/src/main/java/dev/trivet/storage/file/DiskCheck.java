@@ -12,6 +12,11 @@ public interface DiskCheck {
     return false;
   }
 
-  /** Throws IO_ERROR unless {@code disk} is on its recorded file system now. */
+  /** Returns whether {@code disk} is on its recorded file system now. */
+  default boolean isOnAcceptedFileSystem(Disk disk) {
+    return true;
+  }
+
+  /** Throws IO_ERROR unless {@link #isOnAcceptedFileSystem}. */
   default void checkFileSystem(Disk disk) {}
 }

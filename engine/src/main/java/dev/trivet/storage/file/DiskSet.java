@@ -4,10 +4,13 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.storage.table.TableSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -69,6 +72,24 @@ public final class DiskSet {
   /** Returns the free space of the disks that new files use. */
   public long getFreeBytes() {
     return listUsableDisks().stream().mapToLong(Disk::getFreeBytes).sum();
+  }
+
+  /**
+   * Measures the disks that new files use. A disk that cannot tell, or whose directory is on
+   * another file system now, counts with neither its free space nor its share of {@code
+   * bytesByDisk}.
+   */
+  TableSpace measureSpace(Map<Disk, Long> bytesByDisk) {
+    long freeBytes = 0;
+    long storedBytes = 0;
+    for (Disk disk : listUsableDisks()) {
+      OptionalLong diskBytes = disk.findFreeBytes();
+      if (diskBytes.isPresent() && check.isOnAcceptedFileSystem(disk)) {
+        freeBytes += diskBytes.getAsLong();
+        storedBytes += bytesByDisk.getOrDefault(disk, 0L);
+      }
+    }
+    return new TableSpace(freeBytes, freeBytes + storedBytes);
   }
 
   /** Returns the accepted disks without a recent failure, or all of them if each has one. */

@@ -5,13 +5,14 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +29,7 @@ public final class FileRecovery {
   private final List<Disk> disks;
 
   /** The file ids and disk roots whose failure has been logged. */
-  private final Set<Object> reportedSubjects = new HashSet<>();
+  private final Set<Object> reportedSubjects = ConcurrentHashMap.newKeySet();
 
   public FileRecovery(List<Disk> disks) {
     this.disks = disks;
@@ -50,6 +51,18 @@ public final class FileRecovery {
     Map<Long, StripedFile> files = new TreeMap<>();
     disks.forEach(disk -> listNames(disk).forEach(name -> addPart(disk, name, files)));
     return files.values();
+  }
+
+  /** Returns the {@linkplain StripedFile#getPartName part names}; none of an unreadable disk. */
+  Map<Disk, Set<String>> listPartNames() {
+    return disks.stream()
+        .collect(
+            Collectors.toMap(
+                disk -> disk,
+                disk ->
+                    listNames(disk).stream()
+                        .map(name -> StripedFile.DIRECTORY + "/" + name)
+                        .collect(Collectors.toSet())));
   }
 
   /** Returns the sections of {@code file} that can be read now. */

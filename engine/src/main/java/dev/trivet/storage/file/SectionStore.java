@@ -3,12 +3,15 @@ package dev.trivet.storage.file;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.storage.format.ByteRange;
 import dev.trivet.storage.table.BucketSet;
 import dev.trivet.storage.table.FileInventory;
 import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import dev.trivet.storage.table.StorageMessages.SectionSummary;
+import dev.trivet.storage.table.TableSpace;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,6 +49,7 @@ public final class SectionStore {
     final Map<Long, StripedFile> files = new HashMap<>();
     final Set<Long> retainedFileIds = new HashSet<>();
     final Set<Long> uncheckedFileIds = new HashSet<>();
+    final Map<Disk, Long> bytesByDisk = new HashMap<>();
     List<FileInventory> fileInventories = List.of();
     long indexBytes;
     long storedBytes;
@@ -80,6 +84,12 @@ public final class SectionStore {
                               && !retainedFileIds.contains(file.getKey())))
               .toList();
       storedBytes = fileInventories.stream().mapToLong(FileInventory::getLiveBytes).sum();
+      bytesByDisk.clear();
+      for (List<Section> fileSections : sectionsByFile.values()) {
+        Collection<Disk> partDisks = fileSections.getFirst().file().parts().values();
+        long fileBytes = fileSections.stream().mapToLong(Section::getFileBytes).sum();
+        partDisks.forEach(disk -> bytesByDisk.merge(disk, fileBytes / partDisks.size(), Long::sum));
+      }
     }
 
     void putSection(Section section) {
@@ -140,6 +150,43 @@ public final class SectionStore {
     }
   }
 
+  /**
+   * Marks the sections of each file that has a part which its disk no longer lists. Reads do not
+   * show an unmounted, replaced or emptied disk while they are served from a cache. Returns whether
+   * one of them was intact.
+   */
+  public boolean markMissingFiles() {
+    // A file that is in the store before the listing has been renamed to its final name.
+    List<StripedFile> files;
+    synchronized (this) {
+      files = loads.values().stream().flatMap(load -> load.files.values().stream()).toList();
+    }
+    Map<Disk, Set<String>> namesByDisk = recovery.listPartNames();
+    boolean hasMarkedSection = false;
+    for (StripedFile file : files) {
+      for (Map.Entry<Integer, Disk> part : file.parts().entrySet()) {
+        String name = file.getPartName(part.getKey());
+        if (!namesByDisk.getOrDefault(part.getValue(), Set.of()).contains(name)) {
+          hasMarkedSection |= markPartMissing(file, part.getKey(), part.getValue());
+        }
+      }
+    }
+    return hasMarkedSection;
+  }
+
+  /** Returns whether a section of {@code file} was intact. */
+  private synchronized boolean markPartMissing(StripedFile file, int part, Disk disk) {
+    List<Section> sections =
+        listIntactSections(file.loadId()).stream()
+            .filter(section -> section.file().fileId() == file.fileId())
+            .filter(section -> section.file().parts().containsKey(part))
+            .toList();
+    sections.forEach(
+        section ->
+            markCorrupt(section, file.getPartName(part) + " is missing from " + disk.getRoot()));
+    return !sections.isEmpty();
+  }
+
   /** Returns whether an earlier process wrote {@code file}. */
   public boolean isRecovered(StripedFile file) {
     return file.fileId() <= lastRecoveredFileId;
@@ -186,6 +233,19 @@ public final class SectionStore {
 
   public long getFreeBytes() {
     return disks.getFreeBytes();
+  }
+
+  public TableSpace measureSpace() {
+    Map<Disk, Long> bytesByDisk = new HashMap<>();
+    synchronized (this) {
+      loads
+          .values()
+          .forEach(
+              load ->
+                  load.bytesByDisk.forEach(
+                      (disk, bytes) -> bytesByDisk.merge(disk, bytes, Long::sum)));
+    }
+    return disks.measureSpace(bytesByDisk);
   }
 
   /** Returns the intact and suspect sections of each of a load's files that is not retained. */

@@ -166,7 +166,8 @@ public final class StorageMessages {
    *
    * @param stagedLoadIds the loads with rows that are not sealed yet
    * @param history the catalog entries that the worker knows of
-   * @param freeBytes the free space of the disks that it writes to
+   * @param freeBytes what it can certainly write
+   * @param space the evidence of a shortage, which {@code freeBytes} is not
    * @param missingLoadIds those of the last {@link RecordMissingLoads}
    */
   public record Inventory(
@@ -174,20 +175,16 @@ public final class StorageMessages {
       List<Long> stagedLoadIds,
       CatalogHistory history,
       long freeBytes,
+      TableSpace space,
       long removalVersion,
       Set<Long> missingLoadIds) {
-    /** Describes a worker that has recorded no removal. */
+    /** Describes a worker that has recorded no removal, and reports no shortage. */
     public Inventory(
         List<LoadInventory> loads,
         List<Long> stagedLoadIds,
         CatalogHistory history,
         long freeBytes) {
-      this(loads, stagedLoadIds, history, freeBytes, 0, Set.of());
-    }
-
-    /** Returns the space that is free or holds table data. */
-    public long getCapacityBytes() {
-      return freeBytes + loads.stream().mapToLong(LoadInventory::storedBytes).sum();
+      this(loads, stagedLoadIds, history, freeBytes, TableSpace.UNKNOWN, 0, Set.of());
     }
   }
 

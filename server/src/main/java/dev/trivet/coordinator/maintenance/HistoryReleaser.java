@@ -1,15 +1,15 @@
 package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.Catalog;
-import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.SnapshotLeases;
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Clock;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -19,35 +19,42 @@ import org.slf4j.LoggerFactory;
 record HistoryReleaser(Catalog catalog, Clock clock) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryReleaser.class);
 
-  /** Returns whether it has released anything. */
+  /**
+   * Returns whether another round should follow: it has released something, or {@code state} was
+   * outdated. See {@link ReleasePlan} for {@code workers}.
+   */
   boolean releaseHistory(
-      CatalogSnapshot snapshot,
+      CatalogState state,
       SnapshotLeases.Summary leases,
       ClusterInventory inventory,
       List<WorkerStatus> workers) {
-    CatalogState state = snapshot.getState();
-    if (workers.isEmpty() || state.retention().histories().isEmpty()) {
+    if (inventory.replies().isEmpty() || state.retention().histories().isEmpty()) {
       return false;
     }
-    double memoryBytes =
-        workers.stream().mapToLong(WorkerStatus::memoryBytes).average().orElseThrow()
-            * snapshot.getPlacement().nodes().size();
     Set<Long> pinnedIds =
         leases.loads().stream().map(SnapshotLeases.LeasedLoad::loadId).collect(Collectors.toSet());
     ReleasePlan plan =
-        new ReleasePlan(
-            state, clock.getEpochMicros(), inventory.replies(), pinnedIds, (long) memoryBytes);
-    Optional<Change> change = plan.createChange();
-    if (change.isPresent()) {
-      catalog.commitChanges(List.of(change.get()));
-      plan.getReasons()
-          .forEach(
-              (tableId, reason) ->
-                  LOG.warn(
-                      "released the retained data of table \"{}\" from {}",
-                      state.findRetainedTable(tableId).map(Table::name).orElseThrow(),
-                      reason));
+        new ReleasePlan(state, clock.getEpochMicros(), inventory.replies(), pinnedIds, workers);
+    List<Change> changes = plan.createChanges();
+    if (changes.isEmpty()) {
+      return false;
     }
-    return change.isPresent();
+    try {
+      catalog.commitChanges(changes);
+    } catch (TrivetException e) {
+      if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+        throw e;
+      }
+      LOG.debug("the release will be planned again: {}", e.getMessage());
+      return true;
+    }
+    plan.getReasons()
+        .forEach(
+            (tableId, reason) ->
+                LOG.warn(
+                    "released the retained data of table \"{}\" from {}",
+                    state.findRetainedTable(tableId).map(Table::name).orElseThrow(),
+                    reason));
+    return true;
   }
 }

@@ -333,7 +333,8 @@ public final class Maintenance implements AutoCloseable {
                 inventory.excludeSections(protectedIds),
                 repairs.loadIds());
         if (new HistoryReleaser(catalog, node.getClock())
-            .releaseHistory(snapshot, activity.leases(), inventory, workers)) {
+            .releaseHistory(
+                snapshot.getState(), activity.leases(), inventory, membership.getWorkers())) {
           rounds.trigger();
         }
         FileChecks.requestChecks(

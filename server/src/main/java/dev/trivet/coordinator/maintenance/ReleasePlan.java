@@ -2,22 +2,33 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Retention;
+import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableHistory;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StorageMessages.Inventory;
 import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableSpace;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +55,10 @@ final class ReleasePlan {
   /** The expiry of each commit would otherwise be an entry, and cause a round. */
   private static final double EXPIRY_SLACK_FRACTION = 0.01;
 
+  /** What one table's history counts toward a limit, and the time of its oldest removal. */
+  private record Share(long tableId, long weight, long oldestMicros) {}
+
+  private final CatalogState state;
   private final Map<Long, TableHistory> remaining;
   private final Map<Long, Long> untilMicrosByTable = new TreeMap<>();
   private final Map<Long, String> reasonsByTable = new TreeMap<>();
@@ -51,14 +66,16 @@ final class ReleasePlan {
   private final boolean hasExpired;
 
   /**
-   * Open snapshots keep the files of {@code pinnedIds}. {@code memoryBytes} is that of all workers.
+   * Open snapshots keep the files of {@code pinnedIds}. {@code workers} has the last status of each
+   * worker that the leader knows of, whether or not it is up.
    */
   ReleasePlan(
       CatalogState state,
       long nowMicros,
       Map<String, Inventory> inventories,
       Set<Long> pinnedIds,
-      long memoryBytes) {
+      List<WorkerStatus> workers) {
+    this.state = state;
     Retention retention = state.retention();
     expiryMicros = Retention.computeExpiryMicros(state, nowMicros);
     long slackMicros = (long) (EXPIRY_SLACK_FRACTION * (nowMicros - expiryMicros));
@@ -73,19 +90,15 @@ final class ReleasePlan {
         .forEach(
             (tableId, micros) ->
                 releaseTable(tableId, micros, "it has over " + MAX_COMMIT_COUNT + " commits"));
-    retention.listDroppedTables().stream()
-        .skip(MAX_DROPPED_TABLE_COUNT)
-        .forEach(
-            dropped ->
-                releaseTable(
-                    dropped.table().id(),
-                    dropped.dropMicros(),
-                    "over " + MAX_DROPPED_TABLE_COUNT + " tables were dropped"));
+    limitDroppedTables();
     limitTotal(_ -> 1, MAX_LOAD_COUNT, "loads");
-    limitTotal(
-        load -> load.buckets().size(),
-        memoryBytes / MEMORY_BYTES_PER_SECTION / ReplicaMap.REPLICA_COUNT,
-        "sections");
+    sumMemberMemory(workers)
+        .ifPresent(
+            memoryBytes ->
+                limitTotal(
+                    load -> load.buckets().size(),
+                    memoryBytes / MEMORY_BYTES_PER_SECTION / ReplicaMap.REPLICA_COUNT,
+                    "sections"));
     Set<Long> usedIds = new HashSet<>(state.getLiveLoads().keySet());
     usedIds.addAll(state.runningLoads().keySet());
     inventories.forEach(
@@ -99,10 +112,15 @@ final class ReleasePlan {
                         || !state.history().containsEntry(loadId)));
   }
 
-  Optional<Change> createChange() {
-    return hasExpired || !untilMicrosByTable.isEmpty()
-        ? Optional.of(new Change.ReleaseHistory(expiryMicros, untilMicrosByTable))
-        : Optional.empty();
+  /** Returns no changes if there is nothing to release. */
+  List<Change> createChanges() {
+    if (!hasExpired && untilMicrosByTable.isEmpty()) {
+      return List.of();
+    }
+    return List.of(
+        new Change.Require(
+            List.of(Precondition.SameRetention.of(state, untilMicrosByTable.keySet()))),
+        new Change.ReleaseHistory(expiryMicros, untilMicrosByTable));
   }
 
   /** Returns, by table id, which times are released before they expire, and why. */
@@ -110,26 +128,45 @@ final class ReleasePlan {
     return reasonsByTable;
   }
 
-  /**
-   * The table with the largest share gives up its oldest, so that it cannot displace the others.
-   */
+  /** Returns nothing if the memory of a member is unknown. */
+  private OptionalLong sumMemberMemory(List<WorkerStatus> workers) {
+    Placement placement = Objects.requireNonNull(state.placement());
+    List<WorkerStatus> members =
+        workers.stream().filter(worker -> placement.isMember(worker.getNodeId())).toList();
+    return members.size() == placement.nodes().size()
+        ? OptionalLong.of(members.stream().mapToLong(WorkerStatus::memoryBytes).sum())
+        : OptionalLong.empty();
+  }
+
+  /** An owner's tables without any file go first, because they cost it only a definition. */
+  private void limitDroppedTables() {
+    Set<Long> idsWithFiles =
+        remaining.keySet().stream()
+            .filter(id -> streamLoads(id).findAny().isPresent())
+            .collect(Collectors.toSet());
+    releaseExcess(
+        history -> history.dropped() == null ? 0 : 1,
+        MAX_DROPPED_TABLE_COUNT,
+        Comparator.comparing((Share share) -> idsWithFiles.contains(share.tableId))
+            .thenComparingLong(Share::oldestMicros),
+        "over " + MAX_DROPPED_TABLE_COUNT + " tables were dropped");
+  }
+
+  /** An owner's largest table goes first, so that it cannot displace the others. */
   private void limitTotal(ToLongFunction<StoredLoad> getWeight, long limit, String noun) {
-    Map<Long, Long> weights = new TreeMap<>();
-    remaining.keySet().forEach(id -> weights.put(id, streamLoads(id).mapToLong(getWeight).sum()));
-    while (weights.values().stream().mapToLong(Long::longValue).sum() > limit) {
-      long tableId = Collections.max(weights.entrySet(), Map.Entry.comparingByValue()).getKey();
-      releaseTable(
-          tableId, findOldestRemoval(tableId), "over %d %s are retained".formatted(limit, noun));
-      weights.put(tableId, streamLoads(tableId).mapToLong(getWeight).sum());
-    }
+    releaseExcess(
+        history -> history.streamStoredLoads().mapToLong(getWeight).sum(),
+        limit,
+        Comparator.comparingLong(Share::weight).reversed(),
+        "over %d %s are retained".formatted(limit, noun));
   }
 
   /**
    * Files that are neither retained nor {@code isUsed} count as free, because a round deletes them.
    */
   private void freeSpace(String nodeId, Inventory inventory, LongPredicate isUsed) {
-    long capacityBytes = inventory.getCapacityBytes();
-    double missingBytes = MIN_FREE_FRACTION * capacityBytes - inventory.freeBytes();
+    TableSpace space = inventory.space();
+    double missingBytes = space.computeShortageBytes(MIN_FREE_FRACTION);
     if (missingBytes <= 0) {
       return;
     }
@@ -139,23 +176,63 @@ final class ReleasePlan {
             .collect(Collectors.toMap(LoadInventory::loadId, LoadInventory::storedBytes));
     double allowedBytes =
         Math.max(0, unusedBytes.values().stream().mapToLong(Long::longValue).sum() - missingBytes);
-    ToLongFunction<Long> getBytes =
-        tableId ->
-            streamLoads(tableId)
+    releaseExcess(
+        history ->
+            history
+                .streamStoredLoads()
                 .mapToLong(load -> unusedBytes.getOrDefault(load.loadId(), 0L))
-                .sum();
-    while (remaining.keySet().stream().mapToLong(getBytes).sum() > allowedBytes) {
-      long tableId =
-          remaining.keySet().stream()
-              .filter(id -> getBytes.applyAsLong(id) > 0)
-              .min(Comparator.comparingLong(this::findOldestRemoval))
-              .orElseThrow();
-      releaseTable(
-          tableId,
-          findOldestRemoval(tableId),
-          "worker %s has only %d of %d bytes free"
-              .formatted(nodeId, inventory.freeBytes(), capacityBytes));
+                .sum(),
+        (long) allowedBytes,
+        Comparator.comparingLong(Share::oldestMicros),
+        "worker %s has only %d of %d bytes free"
+            .formatted(nodeId, space.freeBytes(), space.capacityBytes()));
+  }
+
+  /**
+   * Releases removals until the histories weigh at most {@code limit}. Each comes from the owner
+   * with the largest total, so that no role can displace the data of one that retains less, and is
+   * the oldest of that owner's first table in {@code order}.
+   */
+  private void releaseExcess(
+      ToLongFunction<TableHistory> getWeight, long limit, Comparator<Share> order, String reason) {
+    long excess = remaining.values().stream().mapToLong(getWeight).sum() - limit;
+    if (excess <= 0) {
+      return;
     }
+    Map<Long, Long> weightsByOwner = new TreeMap<>();
+    Map<Long, Queue<Share>> sharesByOwner = new HashMap<>();
+    Map<Long, Long> ownerIds = collectOwnerIds();
+    LongUnaryOperator addShare =
+        tableId -> {
+          TableHistory history = remaining.get(tableId);
+          long weight = history == null ? 0 : getWeight.applyAsLong(history);
+          if (history != null && weight > 0) {
+            long ownerId = ownerIds.getOrDefault(tableId, ObjectIds.NONE);
+            weightsByOwner.merge(ownerId, weight, Long::sum);
+            sharesByOwner
+                .computeIfAbsent(
+                    ownerId, _ -> new PriorityQueue<>(order.thenComparingLong(Share::tableId)))
+                .add(new Share(tableId, weight, history.streamRemovalMicros().min().orElseThrow()));
+          }
+          return weight;
+        };
+    remaining.keySet().forEach(addShare::applyAsLong);
+    while (excess > 0) {
+      long ownerId =
+          Collections.max(weightsByOwner.entrySet(), Map.Entry.comparingByValue()).getKey();
+      Share share = Objects.requireNonNull(sharesByOwner.get(ownerId)).remove();
+      weightsByOwner.merge(ownerId, -share.weight, Long::sum);
+      releaseTable(share.tableId, share.oldestMicros, reason);
+      excess -= share.weight - addShare.applyAsLong(share.tableId);
+    }
+  }
+
+  /** Returns the owner of each live or dropped table, by table id. */
+  private Map<Long, Long> collectOwnerIds() {
+    return Stream.concat(
+            state.tables().values().stream(),
+            state.retention().listDroppedTables().stream().map(TableHistory.DroppedTable::table))
+        .collect(Collectors.toMap(Table::id, Table::getOwnerId));
   }
 
   private void releaseTable(long tableId, long micros, String reason) {
@@ -163,10 +240,6 @@ final class ReleasePlan {
     reasonsByTable.put(
         tableId, "before %s, because %s".formatted(Retention.toInstant(micros), reason));
     remaining.computeIfPresent(tableId, (_, history) -> history.releaseUntil(micros).orElse(null));
-  }
-
-  private long findOldestRemoval(long tableId) {
-    return Objects.requireNonNull(remaining.get(tableId)).streamRemovalMicros().min().orElseThrow();
   }
 
   private Stream<StoredLoad> streamLoads(long tableId) {

@@ -1,27 +1,42 @@
 package dev.trivet.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.User;
 import dev.trivet.columnar.DataType;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.message.Serialization;
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeState;
 import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.BucketSet;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.ReplicaMap;
+import dev.trivet.storage.table.StorageMessages.Inventory;
+import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.table.TableSpace;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReleasePlanTest {
   private static final long SECOND_MICROS = 1_000_000;
+  private static final User ADMIN = User.createAdministrator("admin", "verifier");
+  private static final long OTHER_OWNER_ID = ADMIN.id();
   private static final ReplicaMap MAP = ReplicaMap.of(1, List.of(List.of("a", "b")));
   private static final TableLayout LAYOUT =
       TableLayout.of(
@@ -35,7 +50,11 @@ class ReleasePlanTest {
 
   @BeforeEach
   void createTables() {
-    commitChanges();
+    commitChanges(
+        new Change.Initialize(
+            Placement.create(
+                List.of(new Placement.Node("a", "a", 1), new Placement.Node("b", "b", 1))),
+            ADMIN));
     commitChanges(
         new Change.CreateTable(1, "first", LAYOUT), new Change.CreateTable(2, "second", LAYOUT));
   }
@@ -77,10 +96,126 @@ class ReleasePlanTest {
         .containsExactlyInAnyOrder(1L, 92L, 93L, 94L, 95L, 96L, 97L, 98L, 99L, 100L);
   }
 
+  @Test
+  void absentWorkerDoesNotLowerTheSectionLimit() {
+    dropTableOf(OTHER_OWNER_ID, 3, 10);
+    WorkerStatus smallWorker = describeWorker("a", NodeState.READY, 8192);
+    assertThat(createPlan(Map.of(), smallWorker).createChanges()).isEmpty();
+    assertThat(
+            createPlan(Map.of(), smallWorker, describeWorker("b", NodeState.DOWN, 19 * 8192))
+                .createChanges())
+        .isEmpty();
+    assertThat(
+            createPlan(Map.of(), smallWorker, describeWorker("b", NodeState.DOWN, 18 * 8192))
+                .createChanges())
+        .isNotEmpty();
+  }
+
+  @Test
+  void planIsRejectedAfterItsTableWasRestored() {
+    commitChanges(createLoad(1));
+    commitChanges(new Change.DropTable(1, false));
+    ReleasePlan plan =
+        createPlan(
+            Map.of(),
+            describeWorker("a", NodeState.READY, 1),
+            describeWorker("b", NodeState.READY, 1));
+    commitChanges(new Change.UndropTable(1, ObjectIds.PUBLIC_SCHEMA, ADMIN.id()));
+    assertThatThrownBy(() -> commitPlan(plan)).hasMessageContaining("dropped or restored");
+  }
+
+  @Test
+  void manyDropsOfOneOwnerReleaseItsOwnEmptyTables() {
+    commitChanges(new Change.DropTable(1, false));
+    dropTableOf(OTHER_OWNER_ID, 3, 1);
+    for (int index = 0; index < ReleasePlan.MAX_DROPPED_TABLE_COUNT; index++) {
+      dropTableOf(OTHER_OWNER_ID, 10 + index, 0);
+    }
+    releaseHistory(Long.MAX_VALUE);
+    assertThat(listDroppedIds())
+        .hasSize(ReleasePlan.MAX_DROPPED_TABLE_COUNT)
+        .contains(1L, 3L)
+        .doesNotContain(10L, 11L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void manySmallTablesOfOneOwnerDoNotDisplaceAnotherOwnersTable(boolean isSpaceLow) {
+    // Only the files of this catalog's entries can be released.
+    lastLoadId = CatalogHistory.MIN_ID_OFFSET;
+    commitChanges(createLoad(1), createLoad(1));
+    commitChanges(new Change.DropTable(1, false));
+    for (int index = 0; index < 6; index++) {
+      dropTableOf(OTHER_OWNER_ID, 10 + index, 1);
+    }
+    if (isSpaceLow) {
+      List<LoadInventory> loads =
+          state
+              .retention()
+              .streamStoredLoads()
+              .map(
+                  load ->
+                      new LoadInventory(
+                          load.loadId(),
+                          load.buckets(),
+                          BucketSet.of(IntStream.empty()),
+                          false,
+                          false,
+                          100,
+                          List.of()))
+              .toList();
+      Inventory inventory =
+          new Inventory(loads, List.of(), state.history(), 0, new TableSpace(0, 1000), 0, Set.of());
+      commitPlan(createPlan(Map.of("a", inventory)));
+    } else {
+      releaseHistory(6 * 2 * 8192);
+    }
+    assertThat(listDroppedIds()).containsExactly(15L, 14L, 13L, 12L, 1L);
+  }
+
   private void releaseHistory(long memoryBytes) {
-    new ReleasePlan(state, nowMicros, Map.of(), Set.of(), memoryBytes)
-        .createChange()
-        .ifPresent(this::commitChanges);
+    commitPlan(
+        createPlan(
+            Map.of(),
+            describeWorker("a", NodeState.READY, memoryBytes / 2),
+            describeWorker("b", NodeState.READY, memoryBytes / 2)));
+  }
+
+  private ReleasePlan createPlan(Map<String, Inventory> inventories, WorkerStatus... workers) {
+    return new ReleasePlan(state, nowMicros, inventories, Set.of(), List.of(workers));
+  }
+
+  private void commitPlan(ReleasePlan plan) {
+    if (!plan.createChanges().isEmpty()) {
+      commitChanges(plan.createChanges().toArray(Change[]::new));
+    }
+  }
+
+  private static WorkerStatus describeWorker(String nodeId, NodeState state, long memoryBytes) {
+    return new WorkerStatus(
+        new NodeAddress(nodeId, nodeId, 1, null),
+        1,
+        false,
+        state,
+        1,
+        1,
+        memoryBytes,
+        null,
+        Set.of());
+  }
+
+  private void dropTableOf(long ownerId, long tableId, int loadCount) {
+    commitChanges(
+        new Change.CreateTable(
+            tableId, "scratch", LAYOUT, ObjectProperties.of(ObjectIds.PUBLIC_SCHEMA, ownerId)));
+    for (int index = 0; index < loadCount; index++) {
+      commitChanges(createLoad(tableId));
+    }
+    commitChanges(new Change.DropTable(tableId, false));
+  }
+
+  private List<Long> listDroppedIds() {
+    return state.retention().listDroppedTables().stream().map(drop -> drop.table().id()).toList();
   }
 
   private StoredLoad createStoredLoad() {

@@ -10,6 +10,7 @@ import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.Deletions;
 import dev.trivet.storage.table.StorageMessages.Inventory;
 import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableSpace;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,15 @@ final class RestoreScenario {
     for (String nodeId : splitIds(nodeIds)) {
       loadsByNode.put(nodeId, loads);
       replies.put(
-          nodeId, new Inventory(List.of(), List.of(), history, 0, removalVersion, missingLoadIds));
+          nodeId,
+          new Inventory(
+              List.of(),
+              List.of(),
+              history,
+              0,
+              TableSpace.UNKNOWN,
+              removalVersion,
+              missingLoadIds));
     }
     return this;
   }

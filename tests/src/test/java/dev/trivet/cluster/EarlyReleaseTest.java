@@ -1,0 +1,43 @@
+package dev.trivet.cluster;
+
+import dev.trivet.io.Futures;
+import dev.trivet.storage.table.StorageMessages.BeginRound;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** The leader releases nothing on the basis of an outdated catalog. */
+class EarlyReleaseTest extends ModelFixture {
+  @Test
+  void stalledRoundDoesNotApplyThePreviousRetention() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    executeSql("CREATE TABLE t AS SELECT 1 AS id");
+    AtomicInteger roundCount = new AtomicInteger();
+    CompletableFuture<Void> firstPermit = new CompletableFuture<>();
+    CompletableFuture<Void> secondPermit = new CompletableFuture<>();
+    cluster
+        .getNode("worker-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof BeginRound) {
+                Futures.await(roundCount.incrementAndGet() == 1 ? firstPermit : secondPermit);
+              }
+            });
+    InProcessCluster.waitUntil("a round waits", () -> roundCount.get() == 1);
+    executeSql("ALTER SYSTEM SET trivet.retention = '1ms'");
+    firstPermit.complete(null);
+    InProcessCluster.waitUntil("a round has read the short retention", () -> roundCount.get() == 2);
+
+    executeSql("ALTER SYSTEM RESET trivet.retention");
+    executeSql("DROP TABLE t");
+    long dropMillis = System.currentTimeMillis();
+    InProcessCluster.waitUntil(
+        "the short retention has passed", () -> System.currentTimeMillis() > dropMillis + 2);
+    secondPermit.complete(null);
+    InProcessCluster.waitUntil("that round has ended", () -> roundCount.get() > 2);
+    executeSql("UNDROP TABLE t");
+    getClient().assertRows("TABLE t", "1");
+  }
+}

@@ -1,0 +1,92 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.catalog.Retention;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFault;
+import dev.trivet.storage.table.StorageMessages.BeginRound;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk of a running worker is replaced, emptied, detached or unwritable. */
+class LiveDiskFailureTest extends MountFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void runningWorkerCatchesUpWithoutARead(boolean isReplaced) throws Exception {
+    startWithMountedDisks(2, 2);
+    insertRows();
+    Path mountPoint = listMountPoints().getFirst();
+    if (isReplaced) {
+      mountFileSystem(mountPoint, "replacement");
+      DiskFormatter.formatDirectory(mountPoint);
+    } else {
+      new Disk(mountPoint).deleteDirectory("loads");
+    }
+    Disk otherDisk = cluster.getNode("worker-0").getDisks().getFirst();
+    var oldNames = otherDisk.list("loads");
+    InProcessCluster.waitUntil(
+        "the load has new files",
+        () -> {
+          // This read defers the first checksum pass, which waits for idle disks.
+          otherDisk.readFile("node.toml", new IoAccount());
+          return otherDisk.list("loads").stream().noneMatch(oldNames::contains);
+        });
+    waitForExactlyTwoCopies();
+    cluster.killNode("worker-1");
+    try (var snapshot = openSnapshot(COORDINATOR)) {
+      assertThat(scanRows(snapshot, "worker-0")).hasSize(100_000);
+    }
+  }
+
+  @Test
+  void detachedDiskReleasesNoRetainedRows() throws Exception {
+    startWithDroppedTable(1);
+    cluster.setFileSystemIdReader(_ -> DISK);
+    cluster.killNode("worker-0");
+    restartNode("worker-0");
+    Path mountPoint = listMountPoints().getFirst();
+    Files.delete(mountPoint);
+    Files.createSymbolicLink(mountPoint, mountPoint.resolveSibling("detached/disk"));
+    assertRoundsRetainRows();
+  }
+
+  @Test
+  void unwritableDiskReleasesNoRetainedRows() throws Exception {
+    startWithDroppedTable(2);
+    for (Disk disk : cluster.getNode("worker-0").getDisks()) {
+      // Each disk is 70% full.
+      disk.setMaxFreeBytes(disk.listFileSizes().sum() * 3 / 7);
+    }
+    cluster.getNode("worker-0").getDisks().getLast().setFault(DiskFault.FULL);
+    // A write must reach the disk, and the first disk of a file rotates.
+    executeSql("CREATE TABLE other (id int)");
+    executeSql("INSERT INTO other VALUES (1)");
+    executeSql("INSERT INTO other VALUES (2)");
+    assertRoundsRetainRows();
+  }
+
+  private void startWithDroppedTable(int diskCount) throws Exception {
+    startWithMountedDisks(diskCount, diskCount);
+    executeSql("CREATE TABLE dropped AS SELECT md5(i::text) FROM generate_series(1, 100000) s(i)");
+    executeSql("DROP TABLE dropped");
+  }
+
+  private void assertRoundsRetainRows() {
+    AtomicInteger roundCount = new AtomicInteger();
+    cluster
+        .getNode("worker-1")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> roundCount.addAndGet(request instanceof BeginRound ? 1 : 0));
+    InProcessCluster.waitUntil("two rounds have ended", () -> roundCount.get() > 2);
+    Retention retention =
+        cluster.getCoordinator(COORDINATOR).getCatalog().getLocalState().retention();
+    assertThat(retention.listDroppedTables()).hasSize(1);
+  }
+}
