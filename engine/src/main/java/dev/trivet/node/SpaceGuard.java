@@ -85,12 +85,15 @@ public final class SpaceGuard {
     }
   }
 
+  /** Returns whether a release may follow. A late reply may be the leader's. */
   private boolean reportLowSpace(Inventory inventory) {
     var report = new ReportLowSpace(inventory.loads().stream().map(LoadInventory::loadId).toList());
     Collection<CompletableFuture<Boolean>> replies =
         node.getTransport().callAll(node.getConfig().getCoordinatorIds(), report).values();
     Futures.awaitQuietly(replies, REPLY_TIMEOUT);
     return replies.stream()
-        .anyMatch(reply -> reply.state() == Future.State.SUCCESS && reply.resultNow());
+        .anyMatch(
+            reply ->
+                !reply.isDone() || (reply.state() == Future.State.SUCCESS && reply.resultNow()));
   }
 }

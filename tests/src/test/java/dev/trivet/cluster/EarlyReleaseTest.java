@@ -1,13 +1,17 @@
 package dev.trivet.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.trivet.io.Futures;
+import dev.trivet.node.Node;
+import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** The leader releases nothing on the basis of an outdated catalog. */
+/** A stalled round or reply causes neither a release nor a full disk. */
 class EarlyReleaseTest extends ModelFixture {
   @Test
   void stalledRoundDoesNotApplyThePreviousRetention() throws SQLException {
@@ -39,5 +43,28 @@ class EarlyReleaseTest extends ModelFixture {
     InProcessCluster.waitUntil("that round has ended", () -> roundCount.get() > 2);
     executeSql("UNDROP TABLE t");
     getClient().assertRows("TABLE t", "1");
+  }
+
+  @Test
+  void writeAwaitsALateReplyToItsReportOfLowSpace() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    executeSql("CREATE TABLE t AS SELECT 1 AS id");
+    Node worker = cluster.getNode("worker-0");
+    AtomicInteger reportCount = new AtomicInteger();
+    CompletableFuture<Void> secondReport = new CompletableFuture<>();
+    cluster
+        .getNode(COORDINATOR)
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof SpaceGuard.ReportLowSpace) {
+                if (reportCount.incrementAndGet() > 1) {
+                  secondReport.complete(null);
+                }
+                Futures.await(secondReport);
+              }
+            });
+    new SpaceGuard(worker, cluster.getWorker("worker-0").getStorage()).awaitSpace(1L << 60);
+    assertThat(reportCount).hasValueGreaterThan(1);
   }
 }
