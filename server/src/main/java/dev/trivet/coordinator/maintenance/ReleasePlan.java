@@ -216,7 +216,9 @@ final class ReleasePlan {
           }
           return weight;
         };
-    remaining.keySet().forEach(addShare::applyAsLong);
+    for (long tableId : remaining.keySet()) {
+      long _ = addShare.applyAsLong(tableId);
+    }
     while (excess > 0) {
       long ownerId =
           Collections.max(weightsByOwner.entrySet(), Map.Entry.comparingByValue()).getKey();
