@@ -1,14 +1,13 @@
 package dev.trivet.catalog;
 
+import dev.trivet.catalog.CatalogState.LabelCommit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -16,8 +15,10 @@ import java.util.stream.Stream;
  * except that an existing role or schema stands for the backup's of the same name.
  */
 public final class RestorePlan {
-  /** The labels are part of one catalog entry, of which these take about a third. */
-  public static final int MAX_LABEL_COUNT = 50_000;
+  /** Bounds a change of labels, which must fit one catalog entry. */
+  private static final int MAX_LABEL_CHANGE_BYTES = 1 << 20;
+
+  private static final int ESTIMATED_BYTES_PER_LABEL_TABLE = 100;
 
   private final BackupManifest backup;
   private final CatalogState target;
@@ -25,7 +26,7 @@ public final class RestorePlan {
   private final LongSupplier reserveTableId;
   private final Map<Long, Long> newIds = new HashMap<>();
   private final List<Change> changes = new ArrayList<>();
-  private int omittedLabelCount;
+  private boolean hasDatabase;
 
   /** {@code defaultOwnerId} gets the objects whose owner {@code target} lacks. */
   public RestorePlan(
@@ -39,17 +40,19 @@ public final class RestorePlan {
     this.reserveTableId = reserveTableId;
     List.of(ObjectIds.NONE, ObjectIds.PUBLIC_ROLE, ObjectIds.DATABASE)
         .forEach(id -> newIds.put(id, id));
-    backup
-        .streamRoles()
-        .forEach(
-            role ->
-                target
-                    .findRole(role.name())
-                    .ifPresent(existing -> newIds.put(role.id(), existing.id())));
+    PredefinedRoles.ALL.forEach(role -> newIds.put(role.id(), role.id()));
+    // A user from before format 6 may have the name of a predefined role, and is not that role.
+    for (User role : backup.users().values()) {
+      User existing = target.users().get(role.name());
+      if (existing != null) {
+        newIds.put(role.id(), existing.id());
+      }
+    }
   }
 
   /** Adds every object. An existing role keeps its password and attributes. */
   public void addDatabase() {
+    hasDatabase = true;
     addRoles();
     Database database = backup.database();
     database.schemas().forEach(this::addSchema);
@@ -74,33 +77,42 @@ public final class RestorePlan {
     addRelations(backup.streamRelations().toList());
   }
 
-  /** Adds {@code relations} with their schemas, their labels and the relations that they read. */
+  /** Adds {@code relations} with their schemas and the relations that they read. */
   public void addRelations(List<? extends StoredRelation> relations) {
     relations.forEach(this::addRelation);
     backup.tables().values().stream()
         .filter(table -> newIds.containsKey(table.id()) && table.getConstraints().hasForeignKey())
         .forEach(this::mapForeignKeys);
-    List<Map.Entry<String, CatalogState.LabelCommit>> labels =
-        backup.labels().entrySet().stream()
-            .filter(label -> label.getValue().tableIds().stream().anyMatch(newIds::containsKey))
-            .sorted(Comparator.comparingLong(label -> label.getValue().load().startMillis()))
-            .toList();
-    omittedLabelCount = Math.max(0, labels.size() - MAX_LABEL_COUNT);
-    changes.add(
-        new Change.RestoreLabels(
-            labels.stream()
-                .skip(omittedLabelCount)
-                .collect(
-                    Collectors.toMap(
-                        Map.Entry::getKey, label -> label.getValue().mapTables(newIds)))));
   }
 
   public List<Change> getChanges() {
     return changes;
   }
 
-  public int getOmittedLabelCount() {
-    return omittedLabelCount;
+  /**
+   * Returns the changes that commit the labels of the added tables. The database also has those
+   * whose tables were dropped.
+   */
+  public List<Change> createLabelChanges() {
+    List<Change> labelChanges = new ArrayList<>();
+    Map<String, LabelCommit> labels = new HashMap<>();
+    long bytes = 0;
+    for (Map.Entry<String, LabelCommit> label : backup.labels().entrySet()) {
+      LabelCommit commit = label.getValue().mapTables(newIds);
+      if (hasDatabase || !commit.tableIds().isEmpty()) {
+        labels.put(label.getKey(), commit);
+        bytes +=
+            2L * label.getKey().length()
+                + ESTIMATED_BYTES_PER_LABEL_TABLE * (1L + commit.tableIds().size());
+      }
+      if (bytes >= MAX_LABEL_CHANGE_BYTES) {
+        labelChanges.add(new Change.RestoreLabels(labels));
+        labels = new HashMap<>();
+        bytes = 0;
+      }
+    }
+    labelChanges.add(new Change.RestoreLabels(labels));
+    return labelChanges;
   }
 
   public long getNewId(long backupId) {

@@ -173,7 +173,11 @@ class ExportTest extends ExportFixture {
     executeSql(
         "CREATE TABLE t AS SELECT id, v AS d, v::real AS r FROM (SELECT id, CASE id WHEN 500 THEN 'NaN' ELSE id::float8 END v FROM generate_series(1, 1000) id) s");
     String counts = selectValue(createCall(location, "TABLE t"));
-    assertThat(Stream.of(listFiles(location)).mapToLong(File::length).sum())
+    assertThat(
+            Stream.of(listFiles(location))
+                .filter(file -> file.getName().startsWith("part-"))
+                .mapToLong(File::length)
+                .sum())
         .isEqualTo(parseCount(counts, SIZE_INDEX));
     for (String filter : List.of("d > 5000", "r > 5000", "d = 'NaN'")) {
       assertThat(

@@ -2,12 +2,22 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.catalog.BackupManifest;
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.raft.StoredFormat;
+import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +37,34 @@ class RestoreTest extends ModelFixture {
   @BeforeEach
   void startSource() {
     startCluster(InProcessOptions.ofWorkers(1));
+  }
+
+  /** Long labels exceed one catalog entry sooner than many columns do. */
+  @Test
+  void restoresMoreLabelsThanOneCatalogEntryHolds() throws Exception {
+    int labelCount = 60_000;
+    String suffix = "x".repeat(300);
+    executeSql("CREATE TABLE t (id int)");
+    executeSql(createLoad("first", "t", 1));
+    CatalogState state = getSourceState();
+    Map<String, CatalogState.LabelCommit> labels = new HashMap<>();
+    CatalogState.LabelCommit first = state.labels().get("first");
+    for (int index = 0; index < labelCount; index++) {
+      labels.put(index + suffix + suffix, first);
+    }
+    executeSql(createCall("backup"));
+    byte[] manifest =
+        StoredFormat.encode(
+            BackupManifest.of(state.applyChanges(List.of(new Change.RestoreLabels(labels)))));
+    assertThat(manifest.length).isGreaterThan(32 << 20);
+    Files.write(listFiles("manifests").getFirst(), manifest);
+
+    executeSql("DROP TABLE t");
+    executeSql(createCall("restore"));
+    assertThat(getSourceState().labels().size()).isEqualTo(labelCount + 1);
+    executeSql(createLoad(0 + suffix + suffix, "t", 1));
+    getClient().assertRows("TABLE t", "1");
+    InProcessCluster.waitUntil("no load runs", () -> getSourceState().runningLoads().isEmpty());
   }
 
   @Test
@@ -74,6 +112,21 @@ class RestoreTest extends ModelFixture {
   }
 
   @Test
+  void restoresTheLabelsOfDroppedTables() throws SQLException {
+    String job =
+        "CREATE TABLE staging (id int); %s; INSERT INTO t TABLE staging; DROP TABLE staging"
+            .formatted(createLoad("monday", "staging", 1));
+    executeSql("CREATE TABLE t (id int)");
+    executeSql(job);
+    checkInNewCluster(
+        target -> {
+          target.execute(createCall("restore"));
+          target.assertError(job, "42710");
+          target.assertRows("TABLE t", "1");
+        });
+  }
+
+  @Test
   void withdrawsARestoredLabelThatTheTargetHasUsedToo() throws SQLException {
     executeSql("CREATE TABLE t AS SELECT 0 AS id");
     executeSql(createLoad("monday", "t", 1));
@@ -91,6 +144,24 @@ class RestoreTest extends ModelFixture {
           target.assertRows("SELECT count(*) FROM t", "2");
           target.execute("CALL trivet.withdraw_load('monday')");
           target.assertRows("TABLE t UNION ALL TABLE u", "0", "0");
+        });
+  }
+
+  @Test
+  void restoresAnOldUserWithTheNameOfAPredefinedRole() throws SQLException {
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      transaction
+          .getObjectChanges()
+          .putUser(User.createRole("pg_read_all_data", ObjectIds.createId()), false);
+      transaction.commit();
+    }
+    executeSql("CREATE ROLE team; GRANT team TO pg_read_all_data; CREATE TABLE t (id int)");
+    String query = "SELECT pg_get_userbyid(relowner), relacl FROM pg_class WHERE relname = 't'";
+    List<String> expected = getClient().selectRows(query);
+    checkInNewCluster(
+        target -> {
+          target.execute(createCall("restore"));
+          assertThat(target.selectRows(query)).isEqualTo(expected);
         });
   }
 
@@ -120,6 +191,12 @@ class RestoreTest extends ModelFixture {
     executeSql("DROP TABLE t");
     executeSql(createCall("restore"));
     getClient().assertRows("SELECT count(*) FROM t", String.valueOf(expectedCount));
+  }
+
+  private CatalogState getSourceState() {
+    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
+      return snapshot.getState();
+    }
   }
 
   private List<Path> listFiles(String directoryName) throws IOException {

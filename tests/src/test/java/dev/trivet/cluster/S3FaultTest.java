@@ -159,6 +159,41 @@ class S3FaultTest extends ExportFixture {
     assertThat(selectValue(createBackupCall("restore", healthy))).endsWith("|1|10000");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"PUT", "POST"})
+  void exportLeavesTheFilesOfOneThatHasReplacedIt(String method) throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    Map<String, byte[]> otherFiles =
+        Map.of(" a/_SUCCESS", new byte[0], " a/part-0000-00-00000.parquet", new byte[1]);
+    server.setInterceptor(
+        request -> {
+          if (request.hasMethod(method) && request.query().containsKey("uploadId")) {
+            server.getObjects().clear();
+            server.getObjects().putAll(otherFiles);
+            return request.sendError(404, "NoSuchUpload");
+          }
+          return false;
+        });
+    getClient().assertError(createCall(location, "SELECT 1"), "58P01");
+    assertThat(server.getObjects()).isEqualTo(otherFiles);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/data/", "/manifests/"})
+  void backupFailsIfItsLocationIsReplacedBeforeAWrite(String directoryName) throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    executeSql("CREATE TABLE t AS SELECT 1 AS id");
+    server.setInterceptor(
+        request -> {
+          if (request.hasMethod("PUT") && request.key().contains(directoryName)) {
+            server.getObjects().clear();
+          }
+          return false;
+        });
+    getClient().assertError(createBackupCall("backup", location), "58P01", "running/");
+    assertThat(server.getObjects().keySet()).noneMatch(key -> key.contains("/manifests/"));
+  }
+
   @Test
   void corruptIndexLengthIsNotAllocated() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(1));

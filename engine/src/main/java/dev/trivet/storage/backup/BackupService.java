@@ -97,13 +97,16 @@ public final class BackupService {
     return PlatformThreads.createExecutor("backup", TRANSFERS_PER_LANE * sizing.laneCount());
   }
 
+  /** The second check detects a directory that was replaced during the copy. */
   private CopyCounts writeSection(
       WriteSections request, ObjectStore store, SectionLocation location) {
-    IoAccount account = BackgroundAccounts.createForMaintenance();
-    RemoteSection section = replicas.readIndex(location, account);
-    SectionObject object = new SectionObject(location, section.index());
-    String name = request.archive().getObjectName(location);
-    long length = object.getLength();
+    checkMarker(request, store);
+    CopyCounts counts = reuseOrCopySection(request, store, location);
+    checkMarker(request, store);
+    return counts;
+  }
+
+  private void checkMarker(WriteSections request, ObjectStore store) {
     if (store.findSize(request.markerName()).isEmpty()) {
       throw new TrivetException(
           SqlState.UNDEFINED_FILE,
@@ -111,6 +114,15 @@ public final class BackupService {
               .formatted(
                   transport.getNodeId(), request.archive().location(), request.markerName()));
     }
+  }
+
+  private CopyCounts reuseOrCopySection(
+      WriteSections request, ObjectStore store, SectionLocation location) {
+    IoAccount account = BackgroundAccounts.createForMaintenance();
+    RemoteSection section = replicas.readIndex(location, account);
+    SectionObject object = new SectionObject(location, section.index());
+    String name = request.archive().getObjectName(location);
+    long length = object.getLength();
     int runBytes = resources.store().getRequestBytes();
     AtomicBoolean isReused = new AtomicBoolean();
     // A store's client copies what it reads.

@@ -66,8 +66,24 @@ public record ManifestStore(StoreLocation location) {
     return MARKER_DIRECTORY + "/" + backupName;
   }
 
+  /** Leaves no manifest in a store that has replaced the one with the marker and the sections. */
   void writeManifest(String backupName, BackupManifest manifest) {
-    writeObject(DIRECTORY + "/" + backupName, StoredFormat.encode(manifest));
+    String name = DIRECTORY + "/" + backupName;
+    byte[] bytes = StoredFormat.encode(manifest);
+    runOnStore(
+        store -> {
+          if (store.findSize(getMarkerName(backupName)).isPresent()) {
+            store.writeObject(name, bytes.length, new ByteArrayInputStream(bytes));
+            if (store.findSize(getMarkerName(backupName)).isPresent()) {
+              return;
+            }
+            store.deleteObject(name);
+          }
+          throw new TrivetException(
+              SqlState.UNDEFINED_FILE,
+              "%s was replaced, unmounted or emptied during the backup: its marker %s is missing"
+                  .formatted(location, getMarkerName(backupName)));
+        });
   }
 
   /** Deletes the marker, also on an interrupted thread. Workers then start no further copy. */

@@ -9,8 +9,11 @@ import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.external.ObjectStore;
 import dev.trivet.io.external.ObjectUpload.Receipt;
 import dev.trivet.io.external.StoreLocation;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -24,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * Claims an empty destination with a marker, and publishes one set of files there. The marker stays
  * for as long as only some of them may be visible, so also if the coordinator dies.
  *
+ * <p>All exports use the same file names, and an operator may empty or replace the destination at
+ * any time. So a file is published or deleted only while this export's marker is there.
+ *
  * <p>The steps run in order on one platform thread. A cancellation returns at once, and the cleanup
  * follows the step that it interrupted.
  */
@@ -36,6 +42,8 @@ public final class ExportCommitter implements AutoCloseable {
   private final StoreLocation location;
   private final ObjectStore store;
   private final String markerName = ExportTarget.MARKER_PREFIX + UUID.randomUUID();
+  private final byte[] exportId =
+      markerName.substring(ExportTarget.MARKER_PREFIX.length()).getBytes(StandardCharsets.UTF_8);
   private final ExecutorService thread = PlatformThreads.createExecutor("export-commit", 1);
 
   private volatile boolean isCommitted;
@@ -59,8 +67,7 @@ public final class ExportCommitter implements AutoCloseable {
     runStep(
         () -> {
           checkEmpty();
-          hasMarker = true;
-          writeEmptyObject(markerName);
+          writeMarker();
           checkEmpty();
           isClaimed = true;
         });
@@ -75,13 +82,23 @@ public final class ExportCommitter implements AutoCloseable {
               publishedFiles,
               file -> {
                 if (!isClosed) {
+                  requireMarker();
                   store.publishUpload(file);
                 }
               });
+          requireMarker();
           discardUploads();
         });
-    runStep(() -> writeEmptyObject(SUCCESS_NAME));
-    runStep(this::deleteMarker);
+    runStep(
+        () -> {
+          requireMarker();
+          store.writeObject(SUCCESS_NAME, exportId.length, new ByteArrayInputStream(exportId));
+        });
+    runStep(
+        () -> {
+          requireMarker();
+          deleteMarker();
+        });
     // Only the statement's thread knows whether its client gets an error.
     isCommitted = true;
   }
@@ -128,15 +145,39 @@ public final class ExportCommitter implements AutoCloseable {
 
   private void deleteRemnants() {
     if (isClaimed && !isCommitted) {
-      if (!hasMarker) {
-        hasMarker = true;
-        writeEmptyObject(markerName);
+      // The cancellation may have arrived during the marker's deletion.
+      if (!isMarkerStored() && isOwnSuccessStored()) {
+        writeMarker();
       }
+      requireMarker();
       discardUploads();
-      store.deleteObject(SUCCESS_NAME);
-      runForAll(publishedFiles, file -> store.deleteObject(file.name()));
+      deleteOwnObject(SUCCESS_NAME);
+      runForAll(publishedFiles, file -> deleteOwnObject(file.name()));
     }
     deleteMarker();
+  }
+
+  private void deleteOwnObject(String name) {
+    requireMarker();
+    store.deleteObject(name);
+  }
+
+  private void requireMarker() {
+    if (!isMarkerStored()) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_FILE,
+          "%s was replaced, unmounted or emptied during the export: its marker %s is missing"
+              .formatted(location, markerName));
+    }
+  }
+
+  private boolean isMarkerStored() {
+    return store.findSize(markerName).isPresent();
+  }
+
+  private boolean isOwnSuccessStored() {
+    return store.findSize(SUCCESS_NAME).isPresent()
+        && Arrays.equals(store.readRange(SUCCESS_NAME, 0, exportId.length), exportId);
   }
 
   /** Frees the uploads of failed attempts. No reader sees them, so a failure only costs space. */
@@ -155,8 +196,9 @@ public final class ExportCommitter implements AutoCloseable {
     }
   }
 
-  private void writeEmptyObject(String name) {
-    store.writeObject(name, 0, InputStream.nullInputStream());
+  private void writeMarker() {
+    hasMarker = true;
+    store.writeObject(markerName, 0, InputStream.nullInputStream());
   }
 
   /** Returns or throws only after every call has ended. */

@@ -40,7 +40,13 @@ public final class ObjectChanges {
   }
 
   public void restoreObjects(RestorePlan plan) {
+    transaction.allowMultipartCommit();
     transaction.stageChanges(plan.getChanges());
+  }
+
+  /** Follows the restore's loads, so that those do not carry the labels in their snapshots. */
+  public void restoreLabels(RestorePlan plan) {
+    transaction.stageChanges(plan.createLabelChanges());
   }
 
   public void undropTable(Table table, long schemaId, long ownerId) {

@@ -61,6 +61,7 @@ public final class Transaction implements AutoCloseable {
   private @Nullable CatalogSnapshot firstSnapshot;
   private List<Change.VerifyLabel> labelChanges = List.of();
   private boolean hasQueried;
+  private boolean commitsInParts;
   private boolean ended;
 
   Transaction(Transactions transactions, boolean repeatableRead) {
@@ -249,14 +250,23 @@ public final class Transaction implements AutoCloseable {
   public Load beginLoadWithLabels(long tableId, String tableName, TableLayout layout) {
     Table target = Table.createEmpty(tableId, tableName, HiddenColumn.extendLayout(layout, 1));
     List<Integer> tableColumns = IntStream.range(0, layout.columns().size()).boxed().toList();
-    return startLoad(
+    LoadDefinition definition =
         new LoadDefinition(
             target,
             null,
             false,
             StoredColumns.ofStoredLabels(layout),
             (load, statistics) ->
-                stageLoad(load, statistics.selectColumns(layout.getTypes(), tableColumns))));
+                stageLoad(load, statistics.selectColumns(layout.getTypes(), tableColumns)));
+    // A snapshot with the staged changes would apply those of all earlier tables again.
+    try (CatalogSnapshot snapshot = transactions.openStatementSnapshot(firstSnapshot)) {
+      return startLoad(definition, snapshot);
+    }
+  }
+
+  /** Lets the changes exceed the size of one catalog entry. */
+  void allowMultipartCommit() {
+    commitsInParts = true;
   }
 
   /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
@@ -422,7 +432,9 @@ public final class Transaction implements AutoCloseable {
       entry.add(new Change.RequireEpoch(placement.epoch()));
       entry.addAll(getChanges(preconditions));
       try {
-        return catalog.commitChanges(entry);
+        return commitsInParts
+            ? MultipartCommit.commitChanges(transactions, entry)
+            : catalog.commitChanges(entry);
       } catch (TrivetException e) {
 
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {

@@ -64,11 +64,6 @@ record RestoreHandler(Statement.Call call) implements StatementHandler {
       plan.addRelations(tables);
     }
     transaction.getObjectChanges().restoreObjects(plan);
-    if (plan.getOmittedLabelCount() > 0) {
-      context.sendNotice(
-          "the %d oldest load labels are not restored, so a load that repeats one adds its rows again"
-              .formatted(plan.getOmittedLabelCount()));
-    }
     Services services = context.getSession().getServices();
     TableRestorer restorer =
         new TableRestorer(
@@ -76,6 +71,7 @@ record RestoreHandler(Statement.Call call) implements StatementHandler {
     for (Table table : tables) {
       restorer.restoreTable(table, plan.getNewId(table.id()));
     }
+    transaction.getObjectChanges().restoreLabels(plan);
     long rowCount = tables.stream().mapToLong(Table::getRowCount).sum();
     record.setRowCount(rowCount);
     return Result.ofStrings(

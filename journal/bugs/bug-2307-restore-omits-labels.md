@@ -1,0 +1,13 @@
+# Bug 2307: a restore kept only the newest 50,000 labels
+
+**Found by.** The manual stated the limit; a model listed it as a wrong answer.
+
+**Symptom.** After a restore, the retry of an older label added its rows again. The command only warned.
+
+**Cause.** The labels had to fit the one entry of bug 2120.
+
+**Fix.** The restore stages all labels, in changes of about 1 MiB, after its rows. The commit of bug 2120 carries them.
+
+**Test.** `RestoreTest.restoresMoreLabelsThanOneCatalogEntryHolds`.
+
+**Cost.** The coordinators hold the parts in memory until the commit ends.
