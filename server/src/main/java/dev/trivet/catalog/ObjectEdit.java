@@ -2,6 +2,7 @@ package dev.trivet.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,13 @@ public sealed interface ObjectEdit {
   record RestoreProperties(long objectId, ObjectProperties properties) implements ObjectEdit {}
 
   record RestoreDefaultAcl(DefaultAcl entry) implements ObjectEdit {}
+
+  /** Sets a {@link SystemSetting} if {@code value} {@link SystemSetting#isRestorable}. */
+  record RestoreSystemSetting(String name, long value) implements ObjectEdit {}
+
+  /** Gives an existing role those of a backup's settings, and the comment, that it lacks. */
+  record RestoreRole(long roleId, Map<String, String> settings, @Nullable String comment)
+      implements ObjectEdit {}
 
   record SetOwner(long objectId, long ownerId) implements ObjectEdit {}
 

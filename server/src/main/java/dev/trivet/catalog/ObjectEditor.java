@@ -5,6 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,12 @@ final class ObjectEditor implements CatalogObjects {
         requireRoles(entry.scope().ownerId(), entry.acl().grants());
         database = database.withDefaultAcl(entry.scope(), entry.acl());
       }
+      case ObjectEdit.RestoreSystemSetting(String name, long value) -> {
+        if (SystemSetting.findSetting(name).orElseThrow().isRestorable(value, this)) {
+          database = database.withSetting(name, value);
+        }
+      }
+      case ObjectEdit.RestoreRole restore -> restoreRole(getRole(restore.roleId()), restore);
       case ObjectEdit.SetOwner(long objectId, long ownerId) ->
           editProperties(getObject(objectId), old -> old.withOwner(getRole(ownerId).id()));
       case ObjectEdit.SetComment set ->
@@ -356,6 +363,14 @@ final class ObjectEditor implements CatalogObjects {
     if (adminOption || member.findMembership(role.id()).isEmpty()) {
       putObject(member.withMembership(role.id(), new User.RoleGrant(role.id(), adminOption)));
     }
+  }
+
+  private void restoreRole(User role, ObjectEdit.RestoreRole restore) {
+    Map<String, String> settings = new HashMap<>(restore.settings());
+    settings.putAll(role.settings());
+    editProperties(
+        role.withSettings(settings),
+        old -> old.comment() == null ? old.withComment(null, restore.comment()) : old);
   }
 
   private void revokeRole(long roleId, User member, boolean onlyAdminOption) {

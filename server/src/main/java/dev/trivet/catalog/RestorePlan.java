@@ -50,7 +50,7 @@ public final class RestorePlan {
     }
   }
 
-  /** Adds every object. An existing role keeps its password and attributes. */
+  /** Adds every object. An existing role keeps its password, attributes and settings. */
   public void addDatabase() {
     hasDatabase = true;
     addRoles();
@@ -73,7 +73,7 @@ public final class RestorePlan {
     }
     database
         .settings()
-        .forEach((name, value) -> addEdit(new ObjectEdit.SetSystemSetting(name, value)));
+        .forEach((name, value) -> addEdit(new ObjectEdit.RestoreSystemSetting(name, value)));
     addRelations(backup.streamRelations().toList());
   }
 
@@ -123,6 +123,10 @@ public final class RestorePlan {
     for (User role : backup.users().values()) {
       if (newIds.putIfAbsent(role.id(), ObjectIds.createId()) == null) {
         changes.add(new Change.PutUser(role.copyWithId(getNewId(role.id())), false));
+      } else {
+        addEdit(
+            new ObjectEdit.RestoreRole(
+                getNewId(role.id()), role.settings(), role.properties().comment()));
       }
     }
     for (User member : backup.users().values()) {

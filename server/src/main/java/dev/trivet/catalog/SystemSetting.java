@@ -42,6 +42,11 @@ public enum SystemSetting {
     return unit;
   }
 
+  /** Returns whether a restore may set {@code value}. It never makes the cluster retain less. */
+  public boolean isRestorable(long value, CatalogObjects objects) {
+    return this == HISTORY_PLAN_THRESHOLD || value >= getValue(objects);
+  }
+
   public long getValue(CatalogObjects objects) {
     return objects.database().settings().getOrDefault(settingName, defaultValue);
   }

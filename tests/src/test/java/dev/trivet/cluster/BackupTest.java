@@ -95,7 +95,7 @@ class BackupTest extends ModelFixture {
         """
         CREATE USER ann PASSWORD 'secret'; CREATE ROLE team; CREATE ROLE owner; GRANT team TO ann;
         CREATE SCHEMA s AUTHORIZATION owner; GRANT USAGE ON SCHEMA s TO team;
-        REVOKE CREATE ON SCHEMA public FROM PUBLIC; ALTER SYSTEM SET trivet.retention = '2h';
+        REVOKE CREATE ON SCHEMA public FROM PUBLIC; ALTER SYSTEM SET trivet.retention = '48h';
         CREATE TABLE empty (id int); CREATE TEMPORARY TABLE scratch AS SELECT 1 AS id; SET ROLE owner;
         ALTER DEFAULT PRIVILEGES IN SCHEMA s GRANT SELECT ON TABLES TO team;
         CREATE TABLE s.t (id int, price numeric, name text); COMMENT ON TABLE s.t IS 'prices';

@@ -11,6 +11,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.raft.StoredFormat;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.backup.BackupMessages.RestoreRows;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,15 +44,15 @@ class RestoreTest extends ModelFixture {
   /** Long labels exceed one catalog entry sooner than many columns do. */
   @Test
   void restoresMoreLabelsThanOneCatalogEntryHolds() throws Exception {
-    int labelCount = 60_000;
-    String suffix = "x".repeat(300);
+    int labelCount = 120_000;
+    String suffix = "x".repeat(200);
     executeSql("CREATE TABLE t (id int)");
     executeSql(createLoad("first", "t", 1));
     CatalogState state = getSourceState();
     Map<String, CatalogState.LabelCommit> labels = new HashMap<>();
     CatalogState.LabelCommit first = state.labels().get("first");
     for (int index = 0; index < labelCount; index++) {
-      labels.put(index + suffix + suffix, first);
+      labels.put(index + suffix, first);
     }
     executeSql(createCall("backup"));
     byte[] manifest =
@@ -62,7 +64,7 @@ class RestoreTest extends ModelFixture {
     executeSql("DROP TABLE t");
     executeSql(createCall("restore"));
     assertThat(getSourceState().labels().size()).isEqualTo(labelCount + 1);
-    executeSql(createLoad(0 + suffix + suffix, "t", 1));
+    executeSql(createLoad(0 + suffix, "t", 1));
     getClient().assertRows("TABLE t", "1");
     InProcessCluster.waitUntil("no load runs", () -> getSourceState().runningLoads().isEmpty());
   }
@@ -112,6 +114,38 @@ class RestoreTest extends ModelFixture {
   }
 
   @Test
+  void restoreNeverShortensARetention() throws SQLException {
+    executeSql(
+        """
+        CREATE TABLE t AS SELECT 1 AS id; ALTER SYSTEM SET trivet.retention = 0;
+        ALTER SYSTEM SET trivet.query_history_retention = '40d';
+        ALTER SYSTEM SET trivet.query_history_max_bytes = '1MB'""");
+    executeSql(createCall("backup"));
+    executeSql(
+        "ALTER SYSTEM RESET trivet.retention; ALTER SYSTEM RESET trivet.query_history_retention;"
+            + " ALTER SYSTEM RESET trivet.query_history_max_bytes");
+    executeSql("INSERT INTO t VALUES (2)");
+    executeSql("DROP TABLE t");
+    AtomicBoolean isRaised = new AtomicBoolean();
+    cluster
+        .getNode("worker-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof RestoreRows && !isRaised.getAndSet(true)) {
+                new ResizeClient(cluster.getUrl())
+                    .runStatement(
+                        "ALTER SYSTEM SET trivet.query_history_retention = '50d'", List.of());
+              }
+            });
+    executeSql(createCall("restore"));
+    assertThat(getSourceState().database().settings())
+        .isEqualTo(Map.of("trivet.query_history_retention", 50 * 86_400_000L));
+    executeSql("ALTER TABLE t RENAME TO restored; UNDROP TABLE t");
+    getClient().assertRows("SELECT count(*) FROM t", "2");
+  }
+
+  @Test
   void restoresTheLabelsOfDroppedTables() throws SQLException {
     String job =
         "CREATE TABLE staging (id int); %s; INSERT INTO t TABLE staging; DROP TABLE staging"
@@ -145,6 +179,20 @@ class RestoreTest extends ModelFixture {
           target.execute("CALL trivet.withdraw_load('monday')");
           target.assertRows("TABLE t UNION ALL TABLE u", "0", "0");
         });
+  }
+
+  @Test
+  void existingRoleGainsTheSettingsAndTheCommentThatItLacks() throws SQLException {
+    executeSql(
+        """
+        CREATE ROLE ann; ALTER ROLE ann SET statement_timeout = '1min';
+        ALTER ROLE ann SET search_path = 'mart'; COMMENT ON ROLE ann IS 'analyst'""");
+    executeSql(createCall("backup"));
+    executeSql("DROP ROLE ann; CREATE ROLE ann; ALTER ROLE ann SET search_path = 'own'");
+    executeSql(createCall("restore"));
+    User ann = getSourceState().users().get("ann");
+    assertThat(ann.settings()).containsKey("statement_timeout").containsEntry("search_path", "own");
+    assertThat(ann.properties().comment()).isEqualTo("analyst");
   }
 
   @Test

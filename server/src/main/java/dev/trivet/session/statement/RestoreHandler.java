@@ -5,6 +5,7 @@ import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.RestorePlan;
 import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Schema;
+import dev.trivet.catalog.SystemSetting;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
@@ -22,6 +23,7 @@ import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.sql.parser.SqlParser;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -60,6 +62,7 @@ record RestoreHandler(Statement.Call call) implements StatementHandler {
     if (tables.isEmpty()) {
       tables = List.copyOf(backup.tables().values());
       plan.addDatabase();
+      reportKeptSettings(backup, context);
     } else {
       plan.addRelations(tables);
     }
@@ -81,6 +84,18 @@ record RestoreHandler(Statement.Call call) implements StatementHandler {
             Stream.of(Retention.toInstant(backup.commitMicros()), tables.size(), rowCount)
                 .map(String::valueOf)
                 .toList()));
+  }
+
+  private static void reportKeptSettings(BackupManifest backup, StatementContext context) {
+    for (SystemSetting setting : SystemSetting.values()) {
+      Long value = backup.database().settings().get(setting.getName());
+      if (value != null && !setting.isRestorable(value, context.getSnapshot().getState())) {
+        context.sendNotice(
+            "%s keeps its value, because the backup's, %d %s, is lower and would release data"
+                .formatted(
+                    setting.getName(), value, setting.getUnit().name().toLowerCase(Locale.ROOT)));
+      }
+    }
   }
 
   private static Table findTable(BackupManifest backup, String text) {
