@@ -79,12 +79,21 @@ public final class AccessControl {
   /** Returns the access with which the query of a materialized view runs, even for a superuser. */
   public AccessControl actAsOwner(Table view) {
     User owner = states.visible.findRole(view.getOwnerId()).orElseThrow();
-    return new AccessControl(states, owner, owner, commitChecks);
+    return new AccessControl(
+        new States(states.visible, states.base, states.latest, ObjectIds.NONE),
+        owner,
+        owner,
+        commitChecks);
   }
 
   /** Returns the role of {@code current_user}. */
   public User getRole() {
     return role;
+  }
+
+  /** Returns the session's user, or the owner for whom a materialized view's query runs. */
+  public User getSessionUser() {
+    return sessionUser;
   }
 
   public boolean isSuperuser() {

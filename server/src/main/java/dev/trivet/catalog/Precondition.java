@@ -9,9 +9,12 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.Deletions;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -157,9 +160,76 @@ public sealed interface Precondition {
     }
   }
 
-  /** Only {@code viewNames} depend directly on the relation. */
+  /** Each view that depends directly on the relation is one of {@code views}, with its query. */
+  record KnownDependents(long relationId, List<View> views) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      Map<Long, View> viewsById = views.stream().collect(Collectors.toMap(View::id, view -> view));
+      for (View current : state.findDependents(relationId)) {
+        View known = viewsById.get(current.id());
+        if (known == null || !known.hasSameQuery(current)) {
+          throw createConflict(
+              "another transaction has created or replaced view \"%s\", which depends on \"%s\"",
+              current.name(), state.findRelation(relationId).orElseThrow().name());
+        }
+      }
+    }
+  }
+
+  /** Only the foreign keys {@code keyIds} refer to the table. */
+  record KnownReferences(long tableId, List<Long> keyIds) implements Precondition {
+    public static KnownReferences of(CatalogState state, long tableId) {
+      return new KnownReferences(
+          tableId, streamForeignKeys(state, tableId).map(KeyConstraint::id).sorted().toList());
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      Set<Long> knownIds = Set.copyOf(keyIds);
+      streamForeignKeys(state, tableId)
+          .filter(key -> !knownIds.contains(key.id()))
+          .map(KeyConstraint::name)
+          .min(Comparator.naturalOrder())
+          .ifPresent(
+              name -> {
+                throw createConflict("another transaction has added foreign key \"%s\"", name);
+              });
+    }
+
+    private static Stream<KeyConstraint> streamForeignKeys(CatalogState state, long tableId) {
+      return state.tables().values().stream()
+          .flatMap(table -> table.getConstraints().keys().stream())
+          .filter(key -> key.reference() != null && key.reference().tableId() == tableId);
+    }
+  }
+
+  /** If the table is dropped, it has been so since {@code dropMicros}, and thus is unchanged. */
+  record SameDrop(long tableId, long dropMicros) implements Precondition {
+    /** Returns nothing unless the table is dropped in {@code state}. */
+    public static Optional<SameDrop> findDrop(CatalogState state, long tableId) {
+      return Optional.ofNullable(state.retention().getHistory(tableId).dropped())
+          .map(dropped -> new SameDrop(tableId, dropped.dropMicros()));
+    }
+
+    @Override
+    public boolean precedesChanges() {
+      return true;
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      TableHistory.DroppedTable dropped = state.retention().getHistory(tableId).dropped();
+      if (dropped != null && dropped.dropMicros() != dropMicros) {
+        throw createConflict(
+            "another transaction has restored table \"%s\" and dropped it again",
+            dropped.table().name());
+      }
+    }
+  }
+
+  /** Only {@code viewNames} depend directly on the relation. Formats before 7 stored this. */
   record NoNewDependents(String name, List<String> viewNames) implements Precondition {
-    public static NoNewDependents of(CatalogState state, String name) {
+    private static NoNewDependents of(CatalogState state, String name) {
       return new NoNewDependents(
           name,
           Stream.<StoredRelation>of(state.tables().get(name), state.views().get(name))

@@ -231,6 +231,11 @@ public record View(
         .equals(stored);
   }
 
+  /** Returns whether {@code other} is this view with the same query, whatever its name. */
+  boolean hasSameQuery(View other) {
+    return id == other.id && withIdentityOf(other).equals(other);
+  }
+
   private Optional<String> findWrittenName(long relationId) {
     int index = dependencyIds.indexOf(relationId);
     return index < 0 ? Optional.empty() : Optional.of(dependencies.get(index));

@@ -55,6 +55,7 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   private boolean hasHistoryRead;
   private Set<Integer> signalPositions = Set.of();
   private boolean needsWorkers;
+  private boolean actsAsOwner;
 
   public StatementContext(SessionState session, Parameters parameters) {
     this(
@@ -136,9 +137,13 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return copyContext(state, getAccess());
   }
 
-  /** Returns this context with the owner of {@code view} as the current role. */
+  /**
+   * Returns this context with the owner of {@code view} as the user, and the default search path.
+   */
   public StatementContext withOwnerOf(Table view) {
-    return copyContext(getSnapshot().getState(), getAccess().actAsOwner(view));
+    StatementContext owner = copyContext(getSnapshot().getState(), getAccess().actAsOwner(view));
+    owner.actsAsOwner = true;
+    return owner;
   }
 
   /** Returns a context for a query of {@code state} that the coordinator itself has written. */
@@ -151,6 +156,7 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     StatementContext copy = new StatementContext(session, parameters, workingMemory, pastTables);
     copy.snapshot = new CatalogSnapshot(state, () -> {});
     copy.access = newAccess;
+    copy.actsAsOwner = actsAsOwner;
     copy.hiddenReadTableIds = hiddenReadTableIds;
     return copy;
   }
@@ -165,12 +171,12 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
     return access;
   }
 
-  /** Returns the session's user, who is a superuser exactly if the current role is. */
+  /**
+   * Returns {@link AccessControl#getSessionUser}, as a superuser exactly if the current role is
+   * one.
+   */
   public User getRequester() {
-    return session
-        .login()
-        .getUser(getSnapshot().getState())
-        .withAttributes(getAccess().isSuperuser(), false);
+    return getAccess().getSessionUser().withAttributes(getAccess().isSuperuser(), false);
   }
 
   public SettingAssignments getAssignments() {
@@ -205,11 +211,13 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   }
 
   /**
-   * Returns the empty label for a temporary table or a materialized view, because a label must not
-   * outlive its rows.
+   * Returns the empty label for a temporary table, a materialized view or its state, because a
+   * label must not outlive its rows.
    */
   public String getLoadLabel(Table table) {
-    return getAccess().isSessionObject(table) || table.materialization() != null
+    return getAccess().isSessionObject(table)
+            || table.materialization() != null
+            || table.isInternal()
         ? ""
         : session.settings().getLoadLabel();
   }
@@ -234,6 +242,9 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
 
   @Override
   public SearchPath getSearchPath() {
+    if (actsAsOwner) {
+      return SearchPath.parse(SearchPath.DEFAULT_TEXT);
+    }
     session.temporarySchema().checkNotDropped(getSnapshot().getState());
     return SearchPath.parse(session.settings().getValue(SettingDefinitions.SEARCH_PATH));
   }

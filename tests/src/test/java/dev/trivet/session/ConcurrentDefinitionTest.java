@@ -70,6 +70,8 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE TABLE copy AS TABLE secrets | REVOKE SELECT ON secrets FROM @user | SELECT 1
           CREATE TEMP TABLE copy AS TABLE secrets | REVOKE SELECT ON secrets FROM @user | SELECT 1
           CREATE VIEW own AS TABLE secrets; INSERT INTO archive TABLE own | REVOKE SELECT ON secrets FROM @user | SELECT 1
+          DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders; INSERT INTO @b.orders VALUES (9, 9) | UNDROP TABLE @b.orders; ALTER TABLE @b.orders DROP id; DROP TABLE @b.orders | SELECT 1
+          DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders; TRUNCATE @b.orders | UNDROP TABLE @b.orders; INSERT INTO @b.orders VALUES (3); DROP TABLE @b.orders | SELECT 1
           """)
   void refusesCommitThatReliesOnAChangedFact(String firstSql, String concurrentSql, String lastSql)
       throws SQLException {
@@ -89,6 +91,10 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           TABLE orders | DROP TABLE @a.orders CASCADE | INSERT INTO archive TABLE orders
           TABLE secrets | REVOKE SELECT ON secrets FROM @user | TRUNCATE orders
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders | TRUNCATE orders | DELETE FROM @b.orders
+          ALTER TABLE orders RENAME TO old | DROP VIEW order_view | SELECT 1
+          DROP TABLE orders CASCADE | DROP VIEW order_view | SELECT 1
+          DROP TABLE orders CASCADE | ALTER VIEW order_view RENAME TO old | SELECT 1
+          DROP TABLE archive CASCADE | CREATE TABLE stock (id int REFERENCES archive) | SELECT 1
           """)
   void commitsBesideAnIndependentChange(String firstSql, String concurrentSql, String lastSql)
       throws SQLException {

@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -56,7 +57,10 @@ final class ReadSet {
     return statementState.version() > 0;
   }
 
-  /** Returns nothing for a table that this transaction has created, which no other can change. */
+  /**
+   * Returns nothing for a table that this transaction has created, which no other can change, or
+   * has undropped, which {@link Precondition.SameDrop} covers.
+   */
   Optional<Table> findTable(long tableId) {
     return statementState.tables().values().stream()
         .filter(table -> table.id() == tableId)
@@ -167,9 +171,16 @@ final class ReadSet {
   void requireRelationAndDependents(String name) {
     resolvedNames.checkNotRedirected(name);
     requireRelation(name);
-    Precondition.NoNewDependents dependents = Precondition.NoNewDependents.of(statementState, name);
-    if (preconditions.add(dependents)) {
-      dependents.viewNames().forEach(this::requireRelationAndDependents);
+    Deque<StoredRelation> pending = new ArrayDeque<>();
+    statementState
+        .findRelation(RelationKeys.getSchemaId(name), RelationKeys.getName(name))
+        .ifPresent(pending::add);
+    while (!pending.isEmpty()) {
+      long relationId = pending.remove().id();
+      List<View> dependents = statementState.findDependents(relationId);
+      if (preconditions.add(new Precondition.KnownDependents(relationId, dependents))) {
+        pending.addAll(dependents);
+      }
     }
   }
 

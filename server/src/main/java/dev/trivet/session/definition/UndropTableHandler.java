@@ -1,6 +1,7 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.AccessControl;
+import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.Table;
@@ -25,6 +26,8 @@ public record UndropTableHandler(QualifiedName name) implements DefinitionHandle
         AccessControl access = context.getAccess();
         access.checkPrivilege(tables.getFirst(), Privilege.OWN);
         access.checkPrivilege(schema, Privilege.CREATE);
+        Precondition.SameDrop.findDrop(transaction.getCommittedState(), tables.getFirst().id())
+            .ifPresent(transaction::addPrecondition);
         transaction
             .getObjectChanges()
             .undropTable(tables.getFirst(), schema.id(), access.getRole().id());

@@ -2,6 +2,7 @@ package dev.trivet.session.statement;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Retention;
+import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.coordinator.backup.BackupWriter;
 import dev.trivet.coordinator.backup.ManifestStore;
@@ -40,6 +41,7 @@ record BackupHandler(Statement.Call call) implements StatementHandler {
     StoreLocation location = StoreArguments.bindArguments(call, context, null).location();
     Services services = context.getSession().getServices();
     record.publishRedacted();
+    recordReads(context);
     long sequence = new ManifestStore(location).findNextSequence();
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       BackupMessages.CopyCounts counts =
@@ -59,5 +61,15 @@ record BackupHandler(Statement.Call call) implements StatementHandler {
                   .map(String::valueOf)
                   .toList()));
     }
+  }
+
+  /** The transaction may go on to remove the rows that the backup has copied, but no later ones. */
+  private static void recordReads(StatementContext context) {
+    CatalogSnapshot snapshot = context.getSnapshot();
+    context
+        .getSession()
+        .transaction()
+        .getTransaction()
+        .recordReads(snapshot.getTables().stream().map(Table::id).toList(), snapshot);
   }
 }
