@@ -33,7 +33,7 @@ record DirectoryState(
             new DiskRecord(root.toString(), DiskIdFile.readId(disk), fileSystemId),
             streamAncestors(root).map(readFileSystemId).collect(Collectors.toSet()),
             Storage.hasDataFiles(disk),
-            disk.exists(Node.OWNER_FILE_NAME) && !disk.exists(DiskIdFile.FILE_NAME));
+            disk.exists(OwnerFile.FILE_NAME) && !disk.exists(DiskIdFile.FILE_NAME));
     // The id of one file system beside the disk id of another would look like a move.
     if (!fileSystemId.equals(readFileSystemId.apply(root))) {
       throw new TrivetException(SqlState.IO_ERROR, "its file system changed during the check");
@@ -80,10 +80,9 @@ record DirectoryState(
    */
   OptionalLong chooseId(KnownDisks known) {
     long diskId = observed.diskId();
-    long generation = DiskIdFile.getGeneration(diskId);
     DiskRecord recorded = known.findRecord(observed.directory()).orElse(null);
-    if (recorded != null && generation > DiskIdFile.getGeneration(recorded.diskId())) {
-      // It was formatted or moved after the record was made.
+    if (recorded != null && DiskIdFile.getGeneration(diskId) >= recorded.computeNextGeneration()) {
+      // It was formatted or moved after the worker last found the recorded disk.
       return OptionalLong.of(diskId);
     }
     if (recorded != null && recorded.fileSystemId().equals(observed.fileSystemId())) {
@@ -92,17 +91,22 @@ record DirectoryState(
     }
     if (known.records().stream().anyMatch(other -> other.diskId() == diskId)) {
       // It was moved. The new id excludes the original, which may be below a mount point now.
-      return OptionalLong.of(DiskIdFile.createId(generation + 1));
+      return OptionalLong.of(createSupersedingId(known));
     }
     if (recorded != null) {
       // If an empty disk was mounted on the recorded file system, that one is not absent.
       return isEmpty() && outerFileSystemIds.contains(recorded.fileSystemId())
-          ? OptionalLong.of(DiskIdFile.createId(DiskIdFile.getGeneration(recorded.diskId()) + 1))
+          ? OptionalLong.of(createSupersedingId(known))
           : OptionalLong.empty();
     }
     if (hasId()) {
       return OptionalLong.of(diskId);
     }
     return needsFirstId(known) ? OptionalLong.of(DiskIdFile.createId(0)) : OptionalLong.empty();
+  }
+
+  private static long createSupersedingId(KnownDisks known) {
+    return DiskIdFile.createId(
+        known.records().stream().mapToLong(DiskRecord::computeNextGeneration).max().orElseThrow());
   }
 }

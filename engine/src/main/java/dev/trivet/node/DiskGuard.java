@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -55,6 +57,10 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   private final boolean startedEmpty;
   private final PeriodicTask checks;
   private final CompletableFuture<Void> firstRecord = new CompletableFuture<>();
+
+  /** The disks whose record is from before this start, or before their last absence. */
+  private final Set<Disk> unconfirmedDisks = new HashSet<>();
+
   private final AtomicBoolean isCheckDue = new AtomicBoolean(true);
   private volatile Verdicts verdicts = new Verdicts(Map.of(), Map.of());
   private volatile Runnable changeListener = () -> {};
@@ -168,10 +174,11 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     if (node.getClock().getNanoTime() - lastFileCheckNanos >= FILE_CHECK_INTERVAL.toNanos()) {
       checkFiles();
     }
+    node.getDisks().stream()
+        .filter(disk -> !isOnAcceptedFileSystem(disk))
+        .forEach(unconfirmedDisks::add);
     if ((isClusterConfirmed || startedEmpty)
-        && (isCheckDue.getAndSet(false)
-            || !isRecorded()
-            || !node.getDisks().stream().allMatch(this::isOnAcceptedFileSystem))) {
+        && (isCheckDue.getAndSet(false) || !isRecorded() || !unconfirmedDisks.isEmpty())) {
       try {
         compareWithCatalog();
       } catch (TrivetException e) {
@@ -187,13 +194,15 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     DiskRecord accepted = verdicts.accepted.get(disk.getRoot());
     try {
       return accepted != null
-          && accepted.fileSystemId().equals(readFileSystemId.apply(disk.getRoot()));
+          && accepted.fileSystemId().equals(readFileSystemId.apply(disk.getRoot()))
+          && node.getOwnerFile(disk).findOtherOwner().isEmpty();
     } catch (TrivetException _) {
       return false;
     }
   }
 
   private void compareWithCatalog() {
+    long nowMillis = node.getClock().getEpochMillis();
     Verdicts next = new Verdicts(new HashMap<>(), new HashMap<>());
     Map<Disk, DirectoryState> states = readStates(next.refusals);
     if (!hasUsableDisk()
@@ -204,14 +213,13 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
       return;
     }
     CatalogReply reply = fetchKnownDisks(/* includesSections= */ false);
-    checkFirstIds(states, reply.known, next.refusals);
+    KnownDisks known = reply.known.omitFutureConfirmations(nowMillis);
+    checkFirstIds(states, known, next.refusals);
     states.keySet().removeIf(disk -> next.refusals.containsKey(disk.getRoot()));
-    states.forEach((disk, state) -> addVerdict(disk, state, reply.known, next));
-    List<DiskRecord> records = listRecords(next, reply.known);
-    if (reply.known.isInitialized() && !records.equals(reply.known.records())) {
-      Futures.await(
-          transport.call(reply.coordinatorId, new PutDiskRecords(transport.getNodeId(), records)),
-          callTimeout);
+    states.forEach((disk, state) -> addVerdict(disk, state, known, nowMillis, next));
+    List<DiskRecord> records = listRecords(next, known);
+    if (known.isInitialized() && !records.equals(reply.known.records())) {
+      putRecords(reply, records);
     }
     if (!next.equals(verdicts)) {
       next.refusals.values().forEach(LOG::error);
@@ -220,9 +228,28 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
       verdicts = next;
       changeListener.run();
     }
-    if (reply.known.isInitialized()) {
+    if (known.isInitialized()) {
+      unconfirmedDisks.removeIf(disk -> next.accepted.containsKey(disk.getRoot()));
       firstRecord.complete(null);
     }
+  }
+
+  /** Writes need not wait for a slow catalog if only the confirmations are new. */
+  private void putRecords(CatalogReply reply, List<DiskRecord> records) {
+    try {
+      Futures.await(
+          transport.call(reply.coordinatorId, new PutDiskRecords(transport.getNodeId(), records)),
+          callTimeout);
+    } catch (TrivetException e) {
+      if (!omitConfirmations(records).equals(omitConfirmations(reply.known.records()))) {
+        throw e;
+      }
+      isCheckDue.set(true);
+    }
+  }
+
+  private static List<DiskRecord> omitConfirmations(List<DiskRecord> records) {
+    return records.stream().map(record -> record.withConfirmation(0)).toList();
   }
 
   /** Adds the directories that fail a {@link FirstIdCheck} to {@code refusals}. */
@@ -253,6 +280,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   private boolean hasNewContents(Disk disk, @Nullable DirectoryState state) {
     String initialId = Objects.requireNonNull(initialStates.get(disk)).observed().fileSystemId();
     return (state == null || !state.isEmpty())
+        && node.getOwnerFile(disk).findOtherOwner().isEmpty()
         && !initialId.equals(readFileSystemId.apply(disk.getRoot()));
   }
 
@@ -291,7 +319,8 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     }
   }
 
-  private static void addVerdict(Disk disk, DirectoryState state, KnownDisks known, Verdicts next) {
+  private void addVerdict(
+      Disk disk, DirectoryState state, KnownDisks known, long nowMillis, Verdicts next) {
     DiskRecord observed = state.observed();
     long diskId = state.chooseId(known).orElse(DiskIdFile.NO_ID);
     if (diskId == DiskIdFile.NO_ID) {
@@ -308,16 +337,23 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
                   .formatted(observed.fileSystemId(), cause)));
       return;
     }
-    if (diskId != observed.diskId()) {
-      try {
+    try {
+      if (diskId != observed.diskId()) {
         DiskIdFile.writeId(disk, diskId);
-      } catch (TrivetException e) {
-        // A full disk is recognized by its file system until a later check stores the id.
-        LOG.warn("could not store the disk id: {}", e.getMessage());
       }
+      node.getOwnerFile(disk).claimDirectory();
+    } catch (TrivetException e) {
+      // A full disk is recognized by its file system until a later check stores the id.
+      LOG.warn("could not store the disk's id and owner: {}", e.getMessage());
     }
+    long confirmedMillis =
+        Optional.ofNullable(verdicts.accepted.get(disk.getRoot()))
+            .filter(_ -> !unconfirmedDisks.contains(disk))
+            .map(DiskRecord::confirmedMillis)
+            .orElse(nowMillis);
     next.accepted.put(
-        disk.getRoot(), new DiskRecord(observed.directory(), diskId, observed.fileSystemId()));
+        disk.getRoot(),
+        new DiskRecord(observed.directory(), diskId, observed.fileSystemId(), confirmedMillis));
   }
 
   /** A configured directory that is refused, or that could not be opened, keeps its record. */

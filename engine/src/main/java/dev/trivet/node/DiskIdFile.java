@@ -6,7 +6,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * The id that a data directory stores: a generation, followed by six random digits. The generation
- * is the time of {@code trivet format} in milliseconds, or 0 without one, plus the number of moves.
+ * is the time of {@code trivet format} in milliseconds, or 0 without one. A move raises it.
  */
 public final class DiskIdFile {
   public static final String FILE_NAME = "disk-id";

@@ -28,6 +28,19 @@ public final class DiskMessages {
       boolean isInitialized,
       boolean isNewWorker,
       Map<Long, BucketSet> assignedSections) {
+    /** Omits confirmations after {@code nowMillis}, which would disable {@code trivet format}. */
+    KnownDisks omitFutureConfirmations(long nowMillis) {
+      return new KnownDisks(
+          records.stream()
+              .map(
+                  record ->
+                      record.confirmedMillis() > nowMillis ? record.withConfirmation(0) : record)
+              .toList(),
+          isInitialized,
+          isNewWorker,
+          assignedSections);
+    }
+
     Optional<DiskRecord> findRecord(String directory) {
       return records.stream().filter(record -> record.directory().equals(directory)).findAny();
     }

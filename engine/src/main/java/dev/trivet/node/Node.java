@@ -1,11 +1,8 @@
 package dev.trivet.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
-import dev.trivet.io.IoAccount;
 import dev.trivet.io.control.IoControl;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
@@ -23,7 +20,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -34,15 +34,14 @@ import org.slf4j.LoggerFactory;
 /** The disks, transport and service lifetimes that workers and coordinators have in common. */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  static final String OWNER_FILE_NAME = "node.toml";
   private static final String LOCK_FILE_NAME = "lock";
-  private static final long FORMAT_VERSION = 1;
   private static final int PROBE_TICKS_PER_FAILURE_TIMEOUT = 6;
   private static final int LANES_PER_EVENT_LOOP = 4;
 
   private final NodeConfig config;
   private final Clock clock = Clock.getSystemClock();
   private final Deque<AutoCloseable> services = new ArrayDeque<>();
+  private final Map<Disk, OwnerFile> ownerFiles = new HashMap<>();
   private final List<Disk> disks;
   private final Transport transport;
   private final CompletableFuture<Void> restartRequest = new CompletableFuture<>();
@@ -115,6 +114,10 @@ public final class Node implements AutoCloseable {
   /** Returns the disks that could be opened, at least one. */
   public List<Disk> getDisks() {
     return disks;
+  }
+
+  OwnerFile getOwnerFile(Disk disk) {
+    return Objects.requireNonNull(ownerFiles.get(disk));
   }
 
   public Transport getTransport() {
@@ -200,39 +203,11 @@ public final class Node implements AutoCloseable {
     NodeConfig.Throttles throttles = config.throttles();
     Disk disk = new Disk(directory, clock, throttles.diskBytesPerSecond(), throttles.seekBytes());
     lockDirectory(directory);
-    if (disk.exists(OWNER_FILE_NAME)) {
-      checkOwner(readOwner(directory.resolve(OWNER_FILE_NAME)));
-    } else {
-      if (!disk.exists(DiskIdFile.FILE_NAME)) {
-        DiskIdFile.writeId(disk, DiskIdFile.NO_ID);
-      }
-      String owner =
-          "format_version = %d%nnode_id = \"%s\"%n".formatted(FORMAT_VERSION, config.getNodeId());
-      disk.replaceFile(OWNER_FILE_NAME, owner.getBytes(UTF_8), new IoAccount());
-    }
+    OwnerFile ownerFile = new OwnerFile(disk, config.getNodeId());
+    ownerFile.claimDirectory();
+    disk.addRootCheck(ownerFile::checkUnchangedOwner);
+    ownerFiles.put(disk, ownerFile);
     return disk;
-  }
-
-  /** A file without the keys that its version has is damage to the disk, not a wrong setting. */
-  private static TomlTable readOwner(Path file) {
-    try {
-      TomlTable owner = TomlTable.read(file);
-      if (owner.getLong("format_version", 1, Long.MAX_VALUE) == FORMAT_VERSION) {
-        var _ = owner.getString("node_id");
-      }
-      return owner;
-    } catch (TrivetException e) {
-      throw new TrivetException(SqlState.DATA_CORRUPTED, e.getMessage(), e);
-    }
-  }
-
-  private void checkOwner(TomlTable owner) {
-    if (owner.getLong("format_version", 1, Long.MAX_VALUE) != FORMAT_VERSION) {
-      throw owner.createError("format_version", FORMAT_VERSION + ", which this release reads");
-    }
-    if (!owner.getString("node_id").equals(config.getNodeId())) {
-      throw owner.createError("node_id", "a data directory of node " + config.getNodeId());
-    }
   }
 
   private void lockDirectory(Path directory) {

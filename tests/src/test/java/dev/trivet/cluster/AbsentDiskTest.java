@@ -119,6 +119,50 @@ class AbsentDiskTest extends MountFixture {
   }
 
   @Test
+  void unusedDeclarationEndsWhenTheRecordedDiskIsFound() throws IOException {
+    startWithMountedDisks(1, 1);
+    stopWorkers();
+    mountFileSystems(PARENT);
+    listMountPoints().forEach(DiskFormatter::formatDirectory);
+    long formatMillis = System.currentTimeMillis();
+    InProcessCluster.waitUntil(
+        "the clock advances", () -> System.currentTimeMillis() > formatMillis);
+    mountFileSystems(DISK);
+    startWorkers();
+    commitLoad(0);
+
+    stopWorkers();
+    mountFileSystems(PARENT);
+    startWorkers();
+    for (String workerId : WORKER_IDS) {
+      InProcessCluster.waitUntil(
+          workerId + " refuses the mount point", () -> !getDiskStatus(workerId).hasUsableDisk());
+    }
+  }
+
+  @Test
+  void runningWorkerRefusesTheDiskOfAnotherWorker() throws IOException {
+    startWithMountedDisks(1, 1);
+    commitLoad(0);
+    cluster.killNode("worker-1");
+    Path otherDisk = directory.resolve("other-disk");
+    copyDirectory(listMountPoints().getLast().toRealPath(), otherDisk);
+    DiskFormatter.formatDirectory(otherDisk);
+    Path mountPoint = listMountPoints().getFirst();
+    mountFileSystem(mountPoint, otherDisk.toString());
+    InProcessCluster.waitUntil(
+        "worker-0 refuses the disk",
+        () -> getDiskStatus("worker-0").refusals().toString().contains("belongs to node worker-1"));
+    Disk disk = cluster.getNode("worker-0").getDisks().getFirst();
+    assertThatThrownBy(() -> disk.deleteDirectory("loads")).hasMessageContaining("worker-1");
+
+    mountFileSystem(mountPoint, DISK);
+    InProcessCluster.waitUntil(
+        "worker-0 accepts its own disk", () -> getDiskStatus("worker-0").hasUsableDisk());
+    assertThat(cluster.getNode("worker-0").getRestartRequest()).isNotDone();
+  }
+
+  @Test
   void directoriesThatWereCopiedToAnotherFileSystemSupersedeTheirOriginals() throws IOException {
     startWithMountedDisks(1, 1);
     commitLoad(0);

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -71,7 +72,7 @@ public final class Disk {
   private final AtomicLong lastOperationId = new AtomicLong();
   private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
   private final InjectedFaults faults = new InjectedFaults();
-  private volatile Runnable rootCheck = () -> {};
+  private final List<Runnable> rootChecks = new CopyOnWriteArrayList<>();
   private volatile LongConsumer spaceGuard = _ -> {};
 
   /** Opens or creates an unthrottled disk. */
@@ -134,7 +135,7 @@ public final class Disk {
   }
 
   private DiskFile createFile(String name, boolean isUncached) {
-    rootCheck.run();
+    rootChecks.forEach(Runnable::run);
     checkSpace(name);
     createParentDirectory(name);
     delete(name);
@@ -202,7 +203,7 @@ public final class Disk {
 
   /** Deletes a file if it exists. Handles that are open can still read it. */
   public void delete(String name) {
-    rootCheck.run();
+    rootChecks.forEach(Runnable::run);
     Path path = resolve(name);
     long fileBytes = trackOperation(0, path.toFile()::length);
     Runnable deletion = () -> runOperation("delete", name, () -> Files.deleteIfExists(path));
@@ -269,7 +270,7 @@ public final class Disk {
 
   /** Renames a file atomically, in place of any file named {@code newName}. */
   public void rename(String name, String newName) {
-    rootCheck.run();
+    rootChecks.forEach(Runnable::run);
     createParentDirectory(newName);
     boolean replaced = exists(newName);
     runOperation(
@@ -281,7 +282,7 @@ public final class Disk {
 
   /** Returns the sorted names, without {@code directory}, of its entries; none if it is absent. */
   public List<String> list(String directory) {
-    rootCheck.run();
+    rootChecks.forEach(Runnable::run);
     if (!exists(directory)) {
       return List.of();
     }
@@ -346,9 +347,9 @@ public final class Disk {
                 resolve(name), "owner:owner", Files.getOwner(root), LinkOption.NOFOLLOW_LINKS));
   }
 
-  /** Sets a check that precedes each listing, and each creation, rename and deletion of a file. */
-  public void setRootCheck(Runnable check) {
-    rootCheck = check;
+  /** Adds a check that precedes each listing, and each creation, rename and deletion of a file. */
+  public void addRootCheck(Runnable check) {
+    rootChecks.add(check);
   }
 
   /** Replaces the injected fault. */

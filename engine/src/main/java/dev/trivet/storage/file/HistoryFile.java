@@ -90,7 +90,7 @@ public final class HistoryFile {
 
   /** Makes each disk fail while another cluster's is mounted over its directory. */
   public void guardDisks() {
-    identities.keySet().forEach(disk -> disk.setRootCheck(() -> checkOwnDisk(disk)));
+    identities.keySet().forEach(disk -> disk.addRootCheck(() -> checkOwnDisk(disk)));
   }
 
   private void checkOwnDisk(Disk disk) {
