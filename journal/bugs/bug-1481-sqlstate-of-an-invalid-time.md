@@ -1,8 +1,14 @@
-# Bug 1481: an invalid `time` text has another SQLSTATE than in PostgreSQL (open)
+# Bug 1481: an invalid `time` text had another SQLSTATE than in PostgreSQL
 
-**Symptom.** A cast of the text `-30 days +04:05:06.7` to `time` fails with 22007. PostgreSQL 15 fails with 22009, "time
-zone displacement out of range". The `expressions` generator found it at seed 194007221.
+**Found by.** Independent testers, which are models.
 
-**Cause.** Not investigated. PostgreSQL's message suggests that it reads the leading `-30` as a zone offset.
+**Symptom.** A cast of `-30 days +04:05:06.7` to `time` failed with 22007, not 22009. The `expressions` generator found it at seed
+194007221.
 
-It is not fixed, and has no test. Both databases refuse the value.
+**Cause.** PostgreSQL reads a leading signed number as a zone, and checks its range before it misses the other fields.
+
+**Fix.** `DateTimeParser` does so too, for all date and time types, when no layout matches.
+
+**Test.** `value_limits.sql`, whose expected output is that of PostgreSQL 15.
+
+**Cost.** None.

@@ -51,15 +51,20 @@ public final class Decimals {
   /** Returns the NUMERIC form of {@code value}, whose scale must be at most 255. */
   public static byte[] encodeNumeric(BigDecimal value) {
     BigDecimal scaled = value.scale() < 0 ? value.setScale(0) : value;
-    if (scaled.scale() > 255) {
-      throw new TrivetException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "numeric scale " + scaled.scale() + " exceeds the limit of 255");
-    }
+    checkScale(scaled.scale());
     byte[] unscaled = scaled.unscaledValue().toByteArray();
     byte[] encoded = new byte[unscaled.length + 1];
     encoded[0] = (byte) scaled.scale();
     System.arraycopy(unscaled, 0, encoded, 1, unscaled.length);
     return encoded;
+  }
+
+  /** Returns {@code scale}, or throws if a NUMERIC cannot store it. */
+  public static int checkScale(int scale) {
+    if (scale > 255) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "numeric scale " + scale + " exceeds the limit of 255");
+    }
+    return scale;
   }
 }

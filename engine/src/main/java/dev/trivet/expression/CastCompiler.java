@@ -53,7 +53,8 @@ final class CastCompiler {
         long factor = NumericMath.getPowerOfTen(Math.abs(shift));
         return scale(operator, argument, factor, target, !isWidening(source, target));
       }
-      if (shift >= 0) {
+      // The factor must be a DECIMAL too, which 10^38 is not.
+      if (shift >= 0 && shift < DataType.MAX_PRECISION) {
         Constant factor = Constants.ofDecimal(BigDecimal.TEN.pow(shift));
         return new WideArithmeticEvaluator(
             LongOperator.MULTIPLY, argument, new ConstantEvaluator(factor), target);

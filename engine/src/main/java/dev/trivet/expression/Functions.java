@@ -74,12 +74,24 @@ public final class Functions {
       case "not" -> new Call(name, List.of(Casts.castToBoolean(first, "NOT")), BOOLEAN);
       case "like", "ilike", "similar_to", "~", "~*", "octet_length" ->
           OverloadResolver.resolve(name, restorePadding(arguments), zone);
+      case "round", "trunc" -> checkScale(OverloadResolver.resolve(name, arguments, zone));
       case "+", "-" ->
           arguments.size() == 1 && NumericMath.isExact(first.type())
               ? ArithmeticResolver.resolveSign(name, first)
               : OverloadResolver.resolve(name, arguments, zone);
       default -> OverloadResolver.resolve(name, arguments, zone);
     };
+  }
+
+  /**
+   * The check is a call of its own, so that rounding to a valid constant scale stays infallible.
+   */
+  private static Expression checkScale(Expression rounding) {
+    if (!(rounding instanceof Call call) || call.arguments().size() != 2) {
+      return rounding;
+    }
+    Expression scale = resolve("check_scale", List.of(call.arguments().getLast()));
+    return new Call(call.function(), List.of(call.arguments().getFirst(), scale), call.type());
   }
 
   private static @Nullable Expression resolveBinary(

@@ -1,15 +1,12 @@
 package dev.trivet.sql;
 
 import dev.trivet.expression.function.FormattingFunctions;
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.StandardCharsets;
+import dev.trivet.expression.value.Strings;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Applies PostgreSQL's rules on the case and length of an identifier. */
 public final class Identifiers {
-  private static final int MAX_BYTES = 63;
 
   private static final ScopedValue<Boolean> KEEPS_LONG_NAMES = ScopedValue.newInstance();
 
@@ -45,24 +42,14 @@ public final class Identifiers {
 
   /** Returns the whole characters of {@code name} that fit in 63 bytes of UTF-8. */
   public static String truncateName(String name) {
-    return KEEPS_LONG_NAMES.orElse(false) ? name : cutName(name);
-  }
-
-  private static String cutName(String name) {
-    // A char takes at most three bytes.
-    if (name.length() <= MAX_BYTES / 3) {
-      return name;
-    }
-    CharBuffer characters = CharBuffer.wrap(name);
-    StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(MAX_BYTES), true);
-    return name.substring(0, characters.position());
+    return KEEPS_LONG_NAMES.orElse(false) ? name : Strings.truncateName(name);
   }
 
   /**
    * Truncates {@code name} unless it {@code exists} whole: a stored catalog can have longer names.
    */
   public static String resolveName(String name, Predicate<String> exists) {
-    String truncated = cutName(name);
+    String truncated = Strings.truncateName(name);
     if (truncated.equals(name) || exists.test(name)) {
       return name;
     }

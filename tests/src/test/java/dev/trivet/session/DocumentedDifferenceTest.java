@@ -1,5 +1,9 @@
 package dev.trivet.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.benchmark.Jdbc;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -22,6 +26,28 @@ class DocumentedDifferenceTest extends SqlClientTestBase {
         WHERE current_setting('application_name') || n LIKE 'old%'
         """;
     client.assertRows(query, "new", "new");
+  }
+
+  @Test
+  void roundingBeyondTheLargestScaleFails() {
+    client.assertError("SELECT round(1.5, 256)", "54000");
+    client.assertError("SELECT trunc(n * 1.5, n * 150) FROM generate_series(1, 2) n", "54000");
+  }
+
+  @Test
+  void systemTypesAreOnlyForCasts() {
+    client.assertError("CREATE TABLE named (a name)", "0A000");
+    client.assertError("SELECT 65::\"char\"", "0A000");
+  }
+
+  @Test
+  void dateBeyondAllTimestampsIsCompared() {
+    String query =
+        "SELECT d > t FROM (VALUES (date '999999-12-31', timestamp '2024-01-01'), (NULL, NULL)) v (d, t) WHERE d IS NOT NULL";
+    ExpectedFailure.assertBugShows(
+        2247,
+        "timestamp out of range",
+        () -> assertThat(Jdbc.queryStrings(client.connection(), query)).containsExactly("t"));
   }
 
   @Test

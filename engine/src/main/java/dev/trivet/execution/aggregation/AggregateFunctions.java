@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * sum that does not fit it is an error.
  */
 public final class AggregateFunctions {
+  /** The sum of wider values can exceed 38 digits, even over fewer than 10^14 rows. */
+  public static final int MAX_SUMMED_PRECISION = 24;
+
   static final Set<String> VARIANCES = Set.of("var_pop", "var_samp", "stddev_pop", "stddev_samp");
   static final Set<String> REGRESSIONS =
       Set.of(

@@ -3,6 +3,7 @@ package dev.trivet.execution.aggregation;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
@@ -29,9 +30,6 @@ final class Decomposer {
   private static final String PARTIAL_STEP = "partial";
   private static final String MERGE_STEP = "merge";
   private static final String FINAL_STEP = "final";
-
-  /** The sum of wider values could exceed 38 digits although their average does not. */
-  private static final int MAX_SUMMED_PRECISION = 24;
 
   private final AggregateCall call;
   private final ColumnAllocator allocator;
@@ -87,7 +85,7 @@ final class Decomposer {
   private Expression decomposeAverage(DataType type) {
     DataType argumentType = call.arguments().getFirst().type();
     DataType sumType =
-        argumentType.precision() > MAX_SUMMED_PRECISION
+        argumentType.precision() > AggregateFunctions.MAX_SUMMED_PRECISION
             ? DataType.NUMERIC
             : requireNonNull(AggregateFunctions.findSumType(argumentType));
     Column sum = addSteps("sum", sumType, "sum", sumType);
@@ -95,6 +93,10 @@ final class Decomposer {
     // The sum is NULL where the count is 0, so the division cannot fail.
     DataType divisorType = type.equals(DataType.NUMERIC) ? type : DataType.DOUBLE;
     Expression dividend = sumType.equals(type) ? sum : new Cast(sum, type);
+    if (type.isFloatingPoint()) {
+      // The sum of negative zeros is negative, but their average is not.
+      dividend = new Call("+", List.of(dividend, Constants.ofDouble(0)), type);
+    }
     return new Call("/", List.of(dividend, new Cast(count, divisorType)), type);
   }
 

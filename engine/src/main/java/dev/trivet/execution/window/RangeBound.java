@@ -45,7 +45,25 @@ final class RangeBound implements FrameBound {
     Expression limit =
         Functions.resolve(operator, List.of(widen(key.column()), requireNonNull(bound.offset())));
     limitType = limit.type();
-    limitExpression = ExpressionCompiler.compile(limit, input.getColumns());
+    limitExpression =
+        limitType.isFloatingPoint()
+            ? createFloatLimit(keyIndex, operator, requireNonNull(bound.offset()))
+            : ExpressionCompiler.compile(limit, input.getColumns());
+  }
+
+  /** Unlike the operator, this overflows to an infinity without an error, as in PostgreSQL. */
+  private static CompiledExpression createFloatLimit(
+      int keyIndex, String operator, Expression.Constant offset) {
+    double distance = Double.longBitsToDouble(requireNonNull(offset.longValue()));
+    double addend = operator.equals("+") ? distance : -distance;
+    return batch -> {
+      LongVector keys = (LongVector) batch.getColumn(keyIndex);
+      long[] limits = new long[batch.rowCount()];
+      for (int row = 0; row < limits.length; row++) {
+        limits[row] = Double.doubleToLongBits(Double.longBitsToDouble(keys.values()[row]) + addend);
+      }
+      return new LongVector(limits, keys.nulls());
+    };
   }
 
   @Override

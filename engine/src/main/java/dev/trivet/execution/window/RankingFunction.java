@@ -27,6 +27,9 @@ final class RankingFunction implements WindowFunction {
   /** The partition's first non-NULL argument of ntile, or 0 before it. */
   private long tileCount;
 
+  /** The index in the partition of the row that gave {@link #tileCount}, where tile 1 starts. */
+  private long firstTileIndex;
+
   RankingFunction(WindowCall call, SortedInput input) {
     kind = Kind.valueOf(call.function().toUpperCase(Locale.ROOT));
     argumentIndexes = Column.findIndexes(call.arguments(), input.getColumns());
@@ -60,14 +63,16 @@ final class RankingFunction implements WindowFunction {
   }
 
   /** Tile sizes differ by at most one row, and the larger tiles come first. */
-  private void appendTile(CurrentRow current, long index, long size) {
-    if (index == 0 || tileCount == 0) {
+  private void appendTile(CurrentRow current, long rowIndex, long size) {
+    if (rowIndex == 0 || tileCount == 0) {
       tileCount = readTileCount(current);
+      firstTileIndex = rowIndex;
     }
     if (tileCount == 0) {
       results.appendNull();
       return;
     }
+    long index = rowIndex - firstTileIndex;
     long smallSize = size / tileCount;
     long largeCount = size % tileCount;
     boolean isInLargeTile = index < largeCount * (smallSize + 1);

@@ -68,6 +68,9 @@ public final class DateTimeParser {
   private static final Pattern LONE_FIELD_OUT_OF_RANGE =
       Pattern.compile("0?0|1[3-9]|[2-9][0-9]|(2[5-9]|[3-9][0-9])(:[0-9]{1,2}){1,2}");
 
+  /** PostgreSQL reads a signed number as a zone, and checks its range before the other fields. */
+  private static final Pattern LEADING_OFFSET = Pattern.compile("[+-][0-9:]++(?![.-])");
+
   private static final Set<String> UNSUPPORTED_VALUES =
       Set.of("infinity", "-infinity", "now", "today", "tomorrow", "yesterday");
 
@@ -152,6 +155,10 @@ public final class DateTimeParser {
   }
 
   private static TrivetException createLayoutError(DataType type, String text) {
+    Matcher offset = LEADING_OFFSET.matcher(SqlWhitespace.stripText(text));
+    if (offset.lookingAt()) {
+      ZoneOffset _ = TimeZones.findIsoOffset(offset.group(), text);
+    }
     return type.kind() != Kind.TIME
             && LONE_FIELD_OUT_OF_RANGE.matcher(SqlWhitespace.stripText(text)).matches()
         ? createFieldOverflow(text)
@@ -186,6 +193,11 @@ public final class DateTimeParser {
     }
     return Arrays.stream(Month.values())
         .filter(candidate -> candidate.name().regionMatches(true, 0, month, 0, month.length()))
+        .filter(
+            candidate ->
+                month.length() == 3
+                    || month.length() == candidate.name().length()
+                    || month.equals("sept"))
         .findFirst()
         .orElseThrow(() -> Errors.createInvalidText(type, text))
         .getValue();

@@ -161,7 +161,9 @@ public final class IntervalText {
     }
     addField(DateField.HOUR, sign + amounts.get(0));
     addField(DateField.MINUTE, sign + amounts.get(1));
-    addField(DateField.SECOND, sign + amounts.get(2));
+    // Only this form rounds half of a microsecond to even.
+    BigDecimal seconds = new BigDecimal(amounts.get(2)).setScale(6, RoundingMode.HALF_EVEN);
+    addField(DateField.SECOND, sign + seconds.toPlainString());
   }
 
   /** Adds an amount, whose fraction cascades to the smaller fields. */
@@ -188,7 +190,7 @@ public final class IntervalText {
         new Interval(
             months.toBigInteger().intValueExact(),
             days.toBigInteger().intValueExact(),
-            time.setScale(0, RoundingMode.HALF_EVEN).longValueExact());
+            time.setScale(0, RoundingMode.HALF_DOWN).longValueExact());
     total = Intervals.add(total, value);
   }
 

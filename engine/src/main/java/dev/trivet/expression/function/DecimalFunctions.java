@@ -5,6 +5,7 @@ import static dev.trivet.columnar.DataType.NUMERIC;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.columnar.Decimals;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.CommonTypes;
@@ -71,6 +72,9 @@ final class DecimalFunctions {
         .computeObject(
             row ->
                 findBucket(row.getDecimal(0), row.getDecimal(1), row.getDecimal(2), row.getInt(3)));
+    registry
+        .define("check_scale", INTEGER, INTEGER)
+        .computeLong(row -> Decimals.checkScale(row.getInt(0)));
     registerRounding(registry, "round", RoundingMode.HALF_UP, NUMERIC, INTEGER);
     registerRounding(registry, "trunc", RoundingMode.DOWN, NUMERIC, INTEGER);
     registerRounding(registry, "ceil ceiling", RoundingMode.CEILING, NUMERIC);

@@ -35,6 +35,7 @@ public final class FunctionRegistry {
     DateTimeFunctions.register(registry);
     TimeFunctions.register(registry);
     UuidFunctions.register(registry);
+    SystemTypeFunctions.register(registry);
     FormattingFunctions.register(registry);
     RowDigestFunction.register(registry);
     return registry;

@@ -20,7 +20,9 @@ final class Transcendentals {
   static BigDecimal computeSquareRoot(BigDecimal value) {
     FloatFunctions.checkSquareRoot(value.signum());
     int scale = NumericMath.selectScale(NumericMath.getWeight(value) * 2 + 1, value.scale());
-    return round(value.sqrt(getContext(estimateLog10(value) / 2, scale)), scale);
+    // Guard digits that are rounded up could move the root across a midpoint.
+    int precision = getContext(estimateLog10(value) / 2, scale).getPrecision();
+    return round(value.sqrt(new MathContext(precision, RoundingMode.DOWN)), scale);
   }
 
   static BigDecimal computeExponential(BigDecimal exponent) {

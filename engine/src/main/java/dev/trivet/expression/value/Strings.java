@@ -10,12 +10,15 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.cpu.TimeSlice;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /** String operations that count code points, as PostgreSQL does. */
 public final class Strings {
   /** The longest string that a function may build, in characters. */
   public static final int MAX_LENGTH = 4 << 20;
+
+  private static final int MAX_NAME_BYTES = 63;
 
   /** Below this, the checkpoints between rows are frequent enough. */
   private static final int MIN_CHARGED_LENGTH = 128;
@@ -74,6 +77,19 @@ public final class Strings {
   private static boolean containsCharacter(String characters, int codePoint) {
     chargeLongOperation(characters.length());
     return characters.indexOf(codePoint) >= 0;
+  }
+
+  /** Returns the whole characters of {@code name} that fit in 63 bytes of UTF-8. */
+  public static String truncateName(String name) {
+    // A char takes at most three bytes.
+    if (name.length() <= MAX_NAME_BYTES / 3) {
+      return name;
+    }
+    CharBuffer characters = CharBuffer.wrap(name);
+    StandardCharsets.UTF_8
+        .newEncoder()
+        .encode(characters, ByteBuffer.allocate(MAX_NAME_BYTES), true);
+    return name.substring(0, characters.position());
   }
 
   /** Applies an explicit cast to a string type, which truncates silently. */

@@ -3,6 +3,7 @@ package dev.trivet.optimizer.rewrite;
 import static dev.trivet.optimizer.rewrite.ExpressionSplitting.resolveCall;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
@@ -43,6 +44,10 @@ final class CallSplitting {
       sink.addCall(output, function, List.of((Column) argument.value()));
       return;
     }
+    if (argument != null && function.equals("sum") && needsNumericSum(argument)) {
+      resultColumns.put(sumParts(argument, DataType.NUMERIC, sink).toNumeric(), output);
+      return;
+    }
     SplitNumeric result =
         argument == null
             ? null
@@ -72,14 +77,24 @@ final class CallSplitting {
     return defineColumns(operator, resultColumns);
   }
 
-  /** A sum displays the largest scale of its non-NULL terms. */
+  /** Returns whether the sum of values with several scales may exceed 38 digits. */
+  private static boolean needsNumericSum(SplitNumeric argument) {
+    return !argument.hasFixedScale()
+        && argument.value().type().precision() > AggregateFunctions.MAX_SUMMED_PRECISION;
+  }
+
   private @Nullable SplitNumeric splitSum(SplitNumeric argument, CallSink sink) {
     Expression value = argument.value();
     if (argument.hasFixedScale() && !value.type().isLong()) {
       // The sum may exceed 38 digits. DecimalNarrowing handles those whose domain excludes that.
       return null;
     }
-    DataType type = DataType.decimal(DataType.MAX_PRECISION, value.type().scale());
+    return sumParts(argument, DataType.decimal(DataType.MAX_PRECISION, value.type().scale()), sink);
+  }
+
+  /** A sum displays the largest scale of its non-NULL terms. */
+  private SplitNumeric sumParts(SplitNumeric argument, DataType type, CallSink sink) {
+    Expression value = argument.value();
     Column sum = addCall("sum", value, type, sink);
     if (argument.hasFixedScale()) {
       return SplitNumeric.ofDecimal(sum);

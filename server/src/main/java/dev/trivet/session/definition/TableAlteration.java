@@ -173,7 +173,7 @@ public final class TableAlteration {
   private void setType(Table table, Alteration.SetType set) {
     int index = findColumn(table, set.columnName());
     ColumnLayout column = table.layout().columns().get(index);
-    DataType type = TypeNames.resolve(set.type());
+    DataType type = TypeNames.resolveStored(set.type());
     if (!(sources.get(index) instanceof ColumnSource.Stored) || !retypedNames.add(column.name())) {
       throw new TrivetException(
           SqlState.FEATURE_NOT_SUPPORTED,

@@ -54,6 +54,8 @@ final class BindContext {
   private boolean readsRestrictedView;
   private boolean needsVirtualRows = true;
 
+  private final ObjectIdentifiers objectIdentifiers = new ObjectIdentifiers(this);
+
   BindContext(
       CatalogSnapshot snapshot,
       SessionContext session,
@@ -65,7 +67,13 @@ final class BindContext {
     this.session = session;
     this.parameters = parameters;
     this.settings = new StatementSettings(session);
-    this.typing = new Typing(session.getTimeZone(), settings, parameters, writtenForms, plans);
+    this.typing =
+        new Typing(
+            session.getTimeZone(), settings, parameters, writtenForms, plans, objectIdentifiers);
+  }
+
+  ObjectIdentifiers getObjectIdentifiers() {
+    return objectIdentifiers;
   }
 
   /** Returns the context for another binding of the same statement. */

@@ -73,7 +73,10 @@ public final class Binder {
                                     .plan()))));
     context.getSettings().prepareBinding(query, context);
     Relation relation =
-        new QueryBinder(context).bindQuery(query, Scope.EMPTY.withCommonTables(scans));
+        context
+            .getObjectIdentifiers()
+            .convertResults(
+                new QueryBinder(context).bindQuery(query, Scope.EMPTY.withCommonTables(scans)));
     PlanNode root = finishPlan(relation);
     if (!relation.resultOrder().isEmpty()
         && !(root instanceof PlanNode.Sort sort && sort.keys().equals(relation.resultOrder()))) {
@@ -120,7 +123,10 @@ public final class Binder {
     if (context.getTyping().hasConditional()) {
       binding = context.createRebinding(false);
       binding.getTyping().enableFoldingMarkers();
-      rows = new QueryBinder(binding).bindQuery(query, Scope.EMPTY);
+      rows =
+          binding
+              .getObjectIdentifiers()
+              .convertResults(new QueryBinder(binding).bindQuery(query, Scope.EMPTY));
       binding.getTyping().getBarriers().removeTrivialScan(query, rows);
     }
     // This also refuses the types that no column can have.

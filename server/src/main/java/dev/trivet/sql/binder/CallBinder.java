@@ -134,7 +134,7 @@ final class CallBinder {
     if (ArrayFunctions.isInspection(call)) {
       return new ArrayFunctions(context, expressions).bindInspection(call);
     }
-    List<Expression> arguments = expressions.bindAll(call.arguments());
+    List<Expression> arguments = expressions.bindAll(castRelationName(call));
     if (name.startsWith("array_")) {
       return new CatalogArrays(context, "function " + name, call.position())
           .bindCall(name, arguments);
@@ -148,6 +148,20 @@ final class CallBinder {
         ? resolveScalarCall(
             name, arguments.stream().map(expressions::isolateIfVolatile).toList(), call.position())
         : result;
+  }
+
+  /** Returns the arguments, with a relation's literal name as a {@code regclass}. */
+  private static List<SqlExpression> castRelationName(FunctionCall call) {
+    List<SqlExpression> arguments = new ArrayList<>(call.arguments());
+    if (CatalogFunctions.takesRelation(call.name(), arguments.size())
+        && arguments.getFirst() instanceof SqlExpression.Literal literal
+        && literal.kind() == SqlExpression.LiteralKind.STRING) {
+      arguments.set(
+          0,
+          new SqlExpression.TypeCast(
+              literal, TypeName.of("regclass", literal.position()), literal.position()));
+    }
+    return arguments;
   }
 
   private Optional<Expression> bindCatalogArrayCall(FunctionCall call) {

@@ -4,25 +4,46 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.sql.ast.TypeName;
 import dev.trivet.sql.parser.SqlParser;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Expands the functions whose SQL bodies {@link VirtualTables} supplies. */
 final class CatalogFunctions {
+  private static final Set<String> RELATION_FUNCTIONS =
+      Set.of(
+          "pg_table_size",
+          "pg_relation_size",
+          "pg_total_relation_size",
+          "pg_get_viewdef",
+          "pg_partition_ancestors");
+
   private final BindContext context;
 
   CatalogFunctions(BindContext context) {
     this.context = context;
   }
 
-  Optional<Expression> bindCall(String name, List<Expression> arguments) {
-
+  Optional<Expression> bindCall(String name, List<Expression> givenArguments) {
+    ObjectIdentifiers identifiers = context.getObjectIdentifiers();
+    List<Expression> arguments = new ArrayList<>(givenArguments);
+    if (takesRelation(name, arguments.size()) && arguments.getFirst().type().isString()) {
+      arguments.set(0, bindCall("regclassin", arguments.subList(0, 1)).orElseThrow());
+    }
+    arguments.replaceAll(identifiers::convertToNumber);
     return context
         .getSession()
         .getVirtualTables()
         .findFunctionBody(name, arguments.size())
-        .map(body -> expandBody(body, createScope(name, arguments)));
+        .map(body -> expandBody(body, createScope(name, arguments)))
+        .map(result -> identifiers.recordCall(name, result));
+  }
+
+  /** Returns whether the first argument of a call may be the name of a relation. */
+  static boolean takesRelation(String name, int argumentCount) {
+    return argumentCount > 0 && RELATION_FUNCTIONS.contains(name);
   }
 
   private Scope createScope(String name, List<Expression> arguments) {

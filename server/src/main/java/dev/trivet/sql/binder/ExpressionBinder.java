@@ -259,7 +259,9 @@ final class ExpressionBinder {
   private Expression bindScalarSubquery(SqlExpression.Subquery subquery) {
     Relation rows = bindSingleColumn(subquery.query(), subquery.position());
     Subquery scalar = new Subquery(Subquery.Kind.SCALAR, rows.plan(), rows.columns().getFirst());
-    return typing.markUnfolded(context.getPlans().addSubquery(scalar));
+    Expression value = context.getPlans().addSubquery(scalar);
+    context.getObjectIdentifiers().recordCopies(rows.columns(), List.of(value));
+    return typing.markUnfolded(value);
   }
 
   private Relation bindSingleColumn(Query query, int position) {
@@ -295,7 +297,7 @@ final class ExpressionBinder {
     Expression operand = bindTextOperand(new RegclassLiterals(context).resolveOperand(cast));
     return new CatalogFunctions(context)
         .bindCast(operand, cast.type())
-        .orElseGet(() -> typing.castExplicitly(operand, TypeNames.resolve(cast.type())));
+        .orElseGet(() -> TypeNames.bindCast(typing, operand, cast.type()));
   }
 
   /**

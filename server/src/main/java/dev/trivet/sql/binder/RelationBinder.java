@@ -51,6 +51,7 @@ final class RelationBinder {
     if (commonTable != null) {
       context.getSettingAccesses().addCteUse(commonTable.plan());
       Relation use = commonTable.instantiate(context.getPlans());
+      context.getObjectIdentifiers().recordCopies(commonTable.columns(), use.columns());
       if (!use.columns().equals(commonTable.columns())) {
         // PostgreSQL materializes a CTE with a second use.
         List.of(commonTable, use).forEach(context.getTyping().getBarriers()::addColumns);

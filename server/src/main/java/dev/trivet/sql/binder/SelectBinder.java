@@ -216,6 +216,7 @@ final class SelectBinder {
     }
     List<Expression> rewritten = expressions.stream().map(rewriter).toList();
     List<Column> columns = builder.addDistinctColumns(rewritten, names);
+    context.getObjectIdentifiers().recordCopies(expressions, columns);
     Function<Expression, Column> findColumn = key -> columns.get(expressions.indexOf(key));
     List<SortKey> sortKeys = OrderKey.toSortKeys(order, findColumn);
 

@@ -46,7 +46,10 @@ final class SetOperationBinder {
       }
       prefix.add(operand);
     }
-    return combineOperands(operation, prefix);
+    Relation rows = combineOperands(operation, prefix);
+    operands.forEach(
+        operand -> context.getObjectIdentifiers().recordCopies(operand.columns(), rows.columns()));
+    return rows;
   }
 
   /**

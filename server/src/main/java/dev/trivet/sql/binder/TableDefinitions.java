@@ -53,7 +53,7 @@ public final class TableDefinitions {
   public static ColumnLayout defineColumn(Statement.ColumnDefinition column) {
     return new ColumnLayout(
         Identifiers.truncateName(column.name()),
-        TypeNames.resolve(column.type()),
+        TypeNames.resolveStored(column.type()),
         column.notNull());
   }
 

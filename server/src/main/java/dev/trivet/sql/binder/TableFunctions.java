@@ -183,7 +183,10 @@ final class TableFunctions {
     }
     PlanNode indexes = IndexSeries.create(context.getPlans(), rowCount.longValue());
     Column index = indexes.outputs().getFirst();
-    Expression value = typing.resolveCall("+", start, typing.resolveCall("*", index, step));
+    // The distance from start can exceed a BIGINT although no value does.
+    Expression factor =
+        span.bitLength() < Long.SIZE ? index : typing.castExplicitly(index, DataType.NUMERIC);
+    Expression value = typing.resolveCall("+", start, typing.resolveCall("*", factor, step));
     PlanBuilder builder = new PlanBuilder(context.getPlans(), indexes);
     List<String> names = List.of("value", "ordinality");
     List<Column> columns =

@@ -3,6 +3,7 @@ package dev.trivet.sql.binder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.plan.Expression;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.TypeName;
 import java.util.List;
@@ -16,7 +17,10 @@ public final class TypeNames {
   private static final int MAX_DOUBLE_BITS = 53;
   private static final int MICROSECOND_DIGITS = 6;
 
-  /** Types without modifiers. The last three appear in clients' catalog queries. */
+  /** These appear in clients' catalog queries. */
+  private static final Set<String> SYSTEM_TYPES = Set.of("oid", "name", "char");
+
+  /** Types without modifiers. */
   private static final Map<String, DataType> PLAIN_TYPES =
       Map.ofEntries(
           Map.entry("bool", DataType.BOOLEAN),
@@ -88,6 +92,37 @@ public final class TypeNames {
       case "timestamp" -> checkFullPrecision(type, "timestamp", DataType.TIMESTAMP);
       case "timestamptz" -> checkFullPrecision(type, "timestamp", DataType.TIMESTAMPTZ);
       default -> resolvePlain(type);
+    };
+  }
+
+  /** Like {@link #resolve}, for a column, which would not restrict the values of a system type. */
+  public static DataType resolveStored(TypeName type) {
+    if (SYSTEM_TYPES.contains(type.name())) {
+      throw SqlException.unsupported(
+          "a column of type \"%s\"".formatted(type.name()), type.position());
+    }
+    return resolve(type);
+  }
+
+  /** Binds an explicit cast of {@code operand} to {@code type}. */
+  static Expression bindCast(Typing typing, Expression operand, TypeName type) {
+    Expression value = typing.castExplicitly(operand, resolve(type));
+    return switch (type.name()) {
+      case "char" -> {
+        if (!operand.type().isString() && !Typing.isUntyped(operand)) {
+          throw SqlException.unsupported(
+              "a cast of %s to \"char\"".formatted(operand.type()), type.position());
+        }
+        yield typing.resolveCall("convert_to_char", value);
+      }
+      case "name" -> typing.resolveCall("convert_to_name", value);
+      case "oid" -> {
+        // A negative text or 32-bit integer stands for the unsigned value of its bits.
+        long minimum = operand.type().equals(DataType.BIGINT) ? 0 : Integer.MIN_VALUE;
+        yield typing.resolveCall(
+            "convert_to_oid", value, Expression.Constant.ofLong(DataType.BIGINT, minimum));
+      }
+      default -> value;
     };
   }
 

@@ -25,6 +25,7 @@ final class Typing {
   private final Parameters parameters;
   private final WrittenForms writtenForms;
   private final PlanContext plans;
+  private final ObjectIdentifiers objectIdentifiers;
 
   /** By identity, because {@code 1.5::numeric(2,1)} is folded to a constant that equals 1.5. */
   private final Set<Expression> declaredConstants =
@@ -40,7 +41,9 @@ final class Typing {
       StatementSettings settings,
       Parameters parameters,
       WrittenForms writtenForms,
-      PlanContext plans) {
+      PlanContext plans,
+      ObjectIdentifiers objectIdentifiers) {
+    this.objectIdentifiers = objectIdentifiers;
     this.plans = plans;
     this.writtenForms = writtenForms;
     this.sessionZone = sessionZone;
@@ -80,7 +83,8 @@ final class Typing {
     return resolveCall(name, List.of(arguments));
   }
 
-  Expression resolveCall(String name, List<Expression> arguments) {
+  Expression resolveCall(String name, List<Expression> givenArguments) {
+    List<Expression> arguments = objectIdentifiers.convertArguments(name, givenArguments);
     Expression call = resolveInZone(zone -> Functions.resolve(name, arguments, zone));
     writtenForms.recordOperands(call, arguments);
     if (name.equals("nullif")
@@ -187,7 +191,9 @@ final class Typing {
         : result;
   }
 
-  Expression castExplicitly(Expression argument, DataType type) {
+  Expression castExplicitly(Expression value, DataType type) {
+    Expression argument =
+        objectIdentifiers.convertToNumber(objectIdentifiers.convertOperand(value, type));
     return markCast(argument, castWithModifiers(argument, type));
   }
 
@@ -218,13 +224,15 @@ final class Typing {
     return plans.isUnmatchedValue(choice.otherwise());
   }
 
-  Expression castImplicitly(Expression argument, DataType type) {
+  Expression castImplicitly(Expression value, DataType type) {
+    Expression argument = objectIdentifiers.convertOperand(value, type);
     return argument.type().equals(type)
         ? argument
         : resolveInZone(zone -> Casts.castImplicitly(argument, type, zone));
   }
 
-  Expression castForAssignment(Expression argument, DataType type, String columnName) {
+  Expression castForAssignment(Expression value, DataType type, String columnName) {
+    Expression argument = objectIdentifiers.convertOperand(value, type);
     return resolveInZone(zone -> Casts.castForAssignment(argument, type, columnName, zone));
   }
 

@@ -36,6 +36,7 @@ final class ValuesBinder {
       DataType type = Casts.findCommonType("VALUES", getColumnValues(rows, index));
       columns.add(context.getPlans().allocate("column" + (index + 1), type));
     }
+    rows.forEach(row -> context.getObjectIdentifiers().recordCopies(row, columns));
     return createRelation(columns, rows.stream().map(row -> castRow(row, columns)).toList());
   }
 

@@ -181,12 +181,13 @@ final class WindowBinder {
 
   /**
    * Returns the microseconds of {@code interval}: over a TIME, its months and days have no effect.
-   * An offset of one day already reaches every value.
+   * Any offset of more than one day leads past every value.
    */
   private static Constant convertToTimeOffset(Constant interval) {
     long microseconds =
         Interval.read((ByteStringVector) Constants.toVector(interval), 0).microseconds();
-    return Constant.ofLong(DataType.BIGINT, Math.min(microseconds, Interval.MICROSECONDS_PER_DAY));
+    return Constant.ofLong(
+        DataType.BIGINT, Math.min(microseconds, Interval.MICROSECONDS_PER_DAY + 1));
   }
 
   private boolean isFloatValue(Constant offset, String value) {

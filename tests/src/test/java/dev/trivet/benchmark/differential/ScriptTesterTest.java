@@ -35,6 +35,10 @@ class ScriptTesterTest {
           "is_null",
           "similar_to",
           "digest_row",
+          "check_scale",
+          "convert_to_char",
+          "convert_to_name",
+          "convert_to_oid",
           "is_sampled");
 
   private final Grammar grammar = new Grammar();
