@@ -1,5 +1,6 @@
 package dev.trivet.expression;
 
+import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.expression.text.TextFormat;
 import dev.trivet.expression.value.Constants;
@@ -13,18 +14,33 @@ import dev.trivet.plan.Expression.Coalesce;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.InList;
 import dev.trivet.plan.Expression.Or;
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 
 /** Prints expressions in SQL-like syntax, for plans and messages. */
 public final class ExpressionPrinter {
+  /** A longer text ends with an ellipsis. A parameter may have megabytes, and many uses. */
+  private static final int MAX_LENGTH = 1000;
+
+  /** What the columns and constants that are still to be printed may take. */
+  private int remainingLength = MAX_LENGTH;
+
   private ExpressionPrinter() {}
 
   public static String print(Expression expression) {
+    String text = new ExpressionPrinter().printTerm(expression);
+    return text.length() <= MAX_LENGTH ? text : text.substring(0, MAX_LENGTH) + "...";
+  }
+
+  private String printTerm(Expression expression) {
+    if (remainingLength < 0) {
+      return "";
+    }
     return switch (expression) {
-      case Column column -> column.name();
-      case Constant constant -> printConstant(constant);
+      case Column column -> chargeText(column.name());
+      case Constant constant -> chargeText(printConstant(constant));
       case Call call -> printCall(call);
       case Cast cast -> printOperand(cast.argument()) + "::" + cast.type();
       case And and -> printOperands(and.arguments(), " AND ");
@@ -35,6 +51,11 @@ public final class ExpressionPrinter {
     };
   }
 
+  private String chargeText(String text) {
+    remainingLength -= text.length();
+    return text;
+  }
+
   private static String printConstant(Constant constant) {
     if (constant.isNull()) {
       return "NULL";
@@ -42,12 +63,16 @@ public final class ExpressionPrinter {
     if (constant.type().kind() == Kind.BOOLEAN) {
       return String.valueOf(constant.equals(Constant.TRUE));
     }
+    Bytes bytes = constant.bytesValue();
+    if (constant.type().isString() && bytes != null && bytes.data().length > 4 * MAX_LENGTH) {
+      return "'" + new String(bytes.data(), 0, 4 * MAX_LENGTH, StandardCharsets.UTF_8);
+    }
     String text =
         new TextFormat(constant.type(), ZoneOffset.UTC).format(Constants.toVector(constant), 0);
     return CommonTypes.isNumber(constant.type()) ? text : "'" + text.replace("'", "''") + "'";
   }
 
-  private static String printCall(Call call) {
+  private String printCall(Call call) {
     List<Expression> arguments = call.arguments();
     String name = call.function();
     if (name.equals(RowLists.FUNCTION)) {
@@ -68,13 +93,13 @@ public final class ExpressionPrinter {
         : printOperands(arguments.subList(0, 2), " " + keyword + " ");
   }
 
-  private static String printCase(Case choice) {
+  private String printCase(Case choice) {
     StringBuilder text = new StringBuilder("CASE");
     for (int branch = 0; branch < choice.conditions().size(); branch++) {
-      text.append(" WHEN ").append(print(choice.conditions().get(branch)));
-      text.append(" THEN ").append(print(choice.results().get(branch)));
+      text.append(" WHEN ").append(printTerm(choice.conditions().get(branch)));
+      text.append(" THEN ").append(printTerm(choice.results().get(branch)));
     }
-    return text.append(" ELSE ").append(print(choice.otherwise())).append(" END").toString();
+    return text.append(" ELSE ").append(printTerm(choice.otherwise())).append(" END").toString();
   }
 
   private static boolean isInfix(Call call) {
@@ -85,20 +110,20 @@ public final class ExpressionPrinter {
     };
   }
 
-  private static String printOperand(Expression operand) {
+  private String printOperand(Expression operand) {
     boolean needsParentheses =
         operand instanceof And
             || operand instanceof Or
             || operand instanceof InList
             || (operand instanceof Call call && isInfix(call));
-    return needsParentheses ? "(" + print(operand) + ")" : print(operand);
+    return needsParentheses ? "(" + printTerm(operand) + ")" : printTerm(operand);
   }
 
-  private static String printOperands(List<Expression> operands, String separator) {
-    return String.join(separator, operands.stream().map(ExpressionPrinter::printOperand).toList());
+  private String printOperands(List<Expression> operands, String separator) {
+    return String.join(separator, operands.stream().map(this::printOperand).toList());
   }
 
-  private static String printList(List<? extends Expression> expressions) {
-    return String.join(", ", expressions.stream().map(ExpressionPrinter::print).toList());
+  private String printList(List<? extends Expression> expressions) {
+    return String.join(", ", expressions.stream().map(this::printTerm).toList());
   }
 }

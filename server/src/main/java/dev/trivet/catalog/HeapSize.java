@@ -17,6 +17,7 @@ final class HeapSize {
   private static final long HEADER_BYTES = 12;
   private static final long ARRAY_HEADER_BYTES = 16;
   private static final long STRING_BYTES = 24;
+  private static final long COLLECTION_BYTES = 16;
   private static final long REFERENCE_BYTES = 4;
 
   /** The size of a record itself, and the accessors of its components that are objects. */
@@ -53,6 +54,7 @@ final class HeapSize {
       case Collection<?> elements -> estimateElementBytes(elements);
       case Map<?, ?> map -> estimateElementBytes(map.keySet()) + estimateElementBytes(map.values());
       case Enum<?> _ -> 0;
+      case Long _ -> alignBytes(HEADER_BYTES + Long.BYTES);
       default -> alignBytes(HEADER_BYTES + Integer.BYTES);
     };
   }
@@ -77,7 +79,10 @@ final class HeapSize {
   }
 
   private static long estimateElementBytes(Collection<?> elements) {
-    long bytes = elements.isEmpty() ? 0 : estimateArrayBytes(REFERENCE_BYTES * elements.size());
+    long bytes =
+        elements.isEmpty()
+            ? 0
+            : COLLECTION_BYTES + estimateArrayBytes(REFERENCE_BYTES * elements.size());
     for (Object element : elements) {
       bytes += estimateBytes(element);
     }

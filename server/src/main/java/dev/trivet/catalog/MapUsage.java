@@ -17,7 +17,7 @@ import org.pcollections.TreePSet;
 record MapUsage<K extends Comparable<K>, V>(
     Indexer<K, V> indexer, long heapBytes, List<DetailUsage<K>> details) {
   /** A node of a sorted map or set. */
-  private static final long NODE_BYTES = 32;
+  private static final long NODE_BYTES = 40;
 
   /** The bytes that a value's statistics have for each unit of {@link SampleBudget#getWeight}. */
   record Demand<K extends Comparable<K>>(double ratio, K key) implements Comparable<Demand<K>> {

@@ -55,10 +55,9 @@ public sealed interface Precondition {
 
     @Override
     public void checkState(CatalogState state) {
-      for (Table table : state.tables().values()) {
-        if (table.id() == tableId && table.alterationCount() != alterationCount) {
-          throw createConflict("another transaction has altered table \"%s\"", table.name());
-        }
+      Table table = CatalogEditor.findTable(state.tables(), tableId).orElse(null);
+      if (table != null && table.alterationCount() != alterationCount) {
+        throw createConflict("another transaction has altered table \"%s\"", table.name());
       }
     }
   }

@@ -3,14 +3,11 @@ package dev.trivet.catalog;
 import dev.trivet.catalog.Materialization.Method;
 import dev.trivet.catalog.Materialization.Refresh;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.storage.table.StoredLoad;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** The refreshes of materialized views in one entry of {@link CatalogEditor}. */
 final class RefreshEditor {
@@ -19,8 +16,8 @@ final class RefreshEditor {
   private final long version;
   private final Set<Long> supersededViewIds = new HashSet<>();
 
-  /** By view id, the loads that each table had when the entry refreshed that view. */
-  private final Map<Long, Map<Long, List<StoredLoad>>> inputLoads = new HashMap<>();
+  /** By view id, the tables as they were when the entry refreshed that view. */
+  private final Map<Long, Map<String, Table>> inputTables = new HashMap<>();
 
   RefreshEditor(CatalogState initialState, ObjectEditor objects) {
     this.initialState = initialState;
@@ -52,9 +49,7 @@ final class RefreshEditor {
             ? view
             : LoadEdits.removeRows(view).withRowsVersion(version),
         refresh);
-    inputLoads.put(
-        view.id(),
-        objects.tables().values().stream().collect(Collectors.toMap(Table::id, Table::loads)));
+    inputTables.put(view.id(), IndexedMap.copyOf(objects.tables(), Indexer.TABLES));
   }
 
   /** Applies a REFRESH that has found the rows of {@code confirmed} in a later snapshot. */
@@ -87,14 +82,14 @@ final class RefreshEditor {
 
   /** Gives the watermarks of uncommitted rows their version, which only the entry knows. */
   void finishEntry() {
-    inputLoads.forEach(
-        (viewId, loads) -> {
+    inputTables.forEach(
+        (viewId, tables) -> {
           if (objects.findRelation(viewId).orElse(null) instanceof Table view) {
             Refresh refresh = view.getLastRefresh();
             putView(
                 view,
                 refresh.mapWatermarks(
-                    read -> resolveWatermark(read, refresh.snapshotVersion(), loads)));
+                    read -> resolveWatermark(read, refresh.snapshotVersion(), tables)));
           }
         });
   }
@@ -104,7 +99,7 @@ final class RefreshEditor {
    * read}.
    */
   private Optional<TableWatermark> resolveWatermark(
-      TableWatermark read, long snapshotVersion, Map<Long, List<StoredLoad>> loads) {
+      TableWatermark read, long snapshotVersion, Map<String, Table> tables) {
     if (read.rowsVersion() <= snapshotVersion) {
       return Optional.of(read);
     }
@@ -113,7 +108,9 @@ final class RefreshEditor {
             && initial.rowsVersion() > snapshotVersion;
     return !hasConcurrentChange
             && objects.findRelation(read.tableId()).orElse(null) instanceof Table table
-            && table.loads().equals(loads.get(table.id()))
+            && CatalogEditor.findTable(tables, table.id())
+                .filter(input -> input.loads().equals(table.loads()))
+                .isPresent()
         ? Optional.of(
             new TableWatermark(table.id(), version, read.alterationCount(), read.rowCount()))
         : Optional.empty();

@@ -44,6 +44,7 @@ import picocli.CommandLine.Spec;
       RecoveryCommand.class,
       FaultsCommand.class,
       LargeStatementsCommand.class,
+      CatalogCommand.class,
       ChartCommand.class
     },
     footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})

@@ -3,7 +3,11 @@ package dev.trivet.io.message;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.AbstractMap;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
@@ -12,6 +16,7 @@ import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.dataformat.smile.SmileFactory;
 import tools.jackson.dataformat.smile.SmileMapper;
@@ -56,6 +61,34 @@ public final class Serialization {
 
   private Serialization() {}
 
+  /** Like {@link #fromBytes(byte[], Class)}. An error of {@code input} keeps its SQLSTATE. */
+  public static <T> T readValue(InputStream input, Class<T> type) {
+    return readValue(MAPPER, input, type);
+  }
+
+  /** Throws as {@link #readValue} does, but needs no memory for the entries of maps. */
+  public static void verifyValue(InputStream input, Class<?> type) {
+    Object _ = readValue(DiscardingMap.MAPPER, input, type);
+  }
+
+  private static <T> T readValue(SmileMapper mapper, InputStream input, Class<T> type) {
+    try {
+      return mapper.readValue(input, type);
+    } catch (JacksonException e) {
+      throw e.getCause() instanceof TrivetException cause
+              && !(e instanceof ValueInstantiationException)
+          ? cause
+          : createDecodingError(type, e);
+    }
+  }
+
+  private static TrivetException createDecodingError(Class<?> type, JacksonException cause) {
+    return new TrivetException(
+        SqlState.DATA_CORRUPTED,
+        "cannot decode " + type.getSimpleName() + ": " + cause.getOriginalMessage(),
+        cause);
+  }
+
   public static byte[] toBytes(@Nullable Object value) {
     return MAPPER.writeValueAsBytes(value);
   }
@@ -91,15 +124,33 @@ public final class Serialization {
       if (e.getCause() instanceof Deduplicator.UnknownDigestException unknown) {
         throw unknown;
       }
-      throw new TrivetException(
-          SqlState.DATA_CORRUPTED,
-          "cannot decode " + type.getRawClass().getSimpleName() + ": " + e.getOriginalMessage(),
-          e);
+      throw createDecodingError(type.getRawClass(), e);
     }
   }
 
   /** Returns the type argument that {@code requestClass} gives to {@link Request}. */
   public static JavaType getResponseType(Class<?> requestClass) {
     return MAPPER.constructType(requestClass).findTypeParameters(Request.class)[0];
+  }
+
+  /** Stays empty. */
+  private static final class DiscardingMap<K, V> extends AbstractMap<K, V> {
+    private static final SmileMapper MAPPER =
+        Serialization.MAPPER
+            .rebuild()
+            .addModule(
+                new SimpleModule("discarded-maps")
+                    .addAbstractTypeMapping(Map.class, DiscardingMap.class))
+            .build();
+
+    @Override
+    public @Nullable V put(K key, V value) {
+      return null;
+    }
+
+    @Override
+    public Set<Entry<K, V>> entrySet() {
+      return Set.of();
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.trivet.io.message.Serialization;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -31,6 +32,12 @@ final class CatalogStateMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogStateMachine.class);
   private static final int SNAPSHOT_RETRY_ENTRIES = 64;
 
+  /** The bytes of a snapshot that take about as long to write as a small entry takes to commit. */
+  private static final long SNAPSHOT_BYTES_PER_ENTRY = 32 << 10;
+
+  /** Entries wait for the snapshot of a smaller catalog. */
+  private static final long MIN_BACKGROUND_SNAPSHOT_BYTES = 16 << 20;
+
   private final Disk disk;
   private final LogDirectory logDirectory;
   private final MemberStateFile stateFile;
@@ -39,7 +46,9 @@ final class CatalogStateMachine extends BaseStateMachine {
   private volatile CatalogImage image = CatalogImage.EMPTY;
   private volatile boolean hasStorageFailed;
   private volatile boolean needsRewrite;
+  private volatile @Nullable SnapshotWrite runningWrite;
   private long snapshotRetryIndex;
+  private long logBytesSinceSnapshot;
 
   /** Starts from the newest readable snapshot. */
   CatalogStateMachine(
@@ -54,6 +63,10 @@ final class CatalogStateMachine extends BaseStateMachine {
 
   CatalogState getState() {
     return image.state();
+  }
+
+  CatalogImage getImage() {
+    return image;
   }
 
   boolean hasStorageFailed() {
@@ -120,6 +133,7 @@ final class CatalogStateMachine extends BaseStateMachine {
 
   @Override
   public void reinitialize() throws IOException {
+    cancelSnapshot();
     getLifeCycle()
         .startAndTransition(
             () ->
@@ -143,6 +157,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     CatalogImage.Transition transition =
         image.applyEntry(StoredFormat.decode(bytes, CatalogEntry.class));
     image = transition.image();
+    logBytesSinceSnapshot += bytes.length;
     notifyTermIndexUpdated(logEntry.getTerm(), logEntry.getIndex());
     return CompletableFuture.completedFuture(
         Message.valueOf(ByteString.copyFrom(Serialization.toBytes(transition.outcome()))));
@@ -183,29 +198,65 @@ final class CatalogStateMachine extends BaseStateMachine {
   }
 
   /**
-   * Writes a snapshot if one is due. Ratis calls this on the thread that applies entries, and
-   * purges the log up to the returned index. That is the <em>previous</em> snapshot's, so that the
-   * catalog does not depend on the new file, unless the older files are damaged.
+   * Starts a snapshot if one is due, or ends one that is written. Ratis calls this on the thread
+   * that applies entries, and purges the log up to the returned index. That is the
+   * <em>previous</em> snapshot's, so that the catalog does not depend on the new file, unless the
+   * older files are damaged.
    */
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex lastEntry = getLastAppliedTermIndex();
-    long previousIndex = storage.getLatestIndex();
-    boolean isRewrite = needsRewrite;
-    long dueIndex = previousIndex + (isRewrite ? 1 : RaftSettings.SNAPSHOT_INTERVAL_ENTRIES);
-    if (lastEntry.getIndex() < Math.max(dueIndex, snapshotRetryIndex)) {
+    SnapshotWrite write = runningWrite;
+    boolean isRewrite = write == null && needsRewrite;
+    boolean waits = false;
+    if (write == null && isSnapshotDue(lastEntry.getIndex(), isRewrite)) {
+      long purgeIndex = isRewrite ? lastEntry.getIndex() : storage.getLatestIndex();
+      write = new SnapshotWrite(storage, new Snapshot(lastEntry, image), purgeIndex);
+      runningWrite = write;
+      logBytesSinceSnapshot = 0;
+      waits = isRewrite || getState().estimateHeapBytes() < MIN_BACKGROUND_SNAPSHOT_BYTES;
+    }
+    if (write == null || !(waits || write.isDone())) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     try {
-      storage.writeSnapshot(new Snapshot(lastEntry, image));
-      if (!isRewrite) {
-        return previousIndex;
+      long purgeIndex = write.awaitPurgeIndex();
+      if (isRewrite) {
+        needsRewrite = false;
       }
-      needsRewrite = false;
-      return lastEntry.getIndex();
-    } catch (RuntimeException e) {
+      return purgeIndex;
+    } catch (CompletionException e) {
       snapshotRetryIndex = lastEntry.getIndex() + SNAPSHOT_RETRY_ENTRIES;
-      throw new IOException("cannot write the catalog snapshot at " + lastEntry, e);
+      throw new IOException("cannot write the catalog snapshot up to " + lastEntry, e.getCause());
+    } finally {
+      runningWrite = null;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    cancelSnapshot();
+    super.close();
+  }
+
+  /** A larger catalog has fewer snapshots, so their cost for each entry is constant. */
+  private boolean isSnapshotDue(long index, boolean isRewrite) {
+    long entryCount = index - storage.getLatestIndex();
+    if (index < snapshotRetryIndex) {
+      return false;
+    }
+    return isRewrite
+        ? entryCount > 0
+        : entryCount >= RaftSettings.SNAPSHOT_INTERVAL_ENTRIES
+            && logBytesSinceSnapshot + entryCount * SNAPSHOT_BYTES_PER_ENTRY
+                >= getState().estimateHeapBytes();
+  }
+
+  private void cancelSnapshot() {
+    SnapshotWrite write = runningWrite;
+    if (write != null) {
+      write.cancel();
+      runningWrite = null;
     }
   }
 

@@ -59,6 +59,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private final SnapshotLeases leases = new SnapshotLeases();
   private volatile Consumer<Set<Long>> rollbackCheck = _ -> {};
   private volatile Supplier<Runnable> leaseChecks = () -> () -> {};
+  private volatile long limitBytes = CatalogSizeLimit.DEFAULT_BYTES;
   private volatile boolean hasCaughtUp;
   private volatile boolean hasSavedOwnEntry;
 
@@ -137,7 +138,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   private long commitEntry(List<? extends Change> changes, CatalogEntry.@Nullable Part part) {
     Futures.checkInterrupted();
-    SubmitEntry request = new SubmitEntry(encodeEntry(idOffset, changes, part));
+    boolean isExempt = part == null && CatalogSizeLimit.isExempt(changes, getLocalState());
+    SubmitEntry request =
+        new SubmitEntry(
+            encodeEntry(idOffset, changes, part),
+            isExempt ? CatalogSizeLimit.UNLIMITED : limitBytes);
     AtomicBoolean mayBeAppended = new AtomicBoolean();
     CatalogEntry.Outcome outcome;
     try {
@@ -208,6 +213,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     leaseChecks = checks;
   }
 
+  /** Replaces the size of the catalog up to which this coordinator's commits may add to it. */
+  public void setLimitBytes(long newLimitBytes) {
+    limitBytes = newLimitBytes;
+  }
+
   /** Lets the other coordinators elect a leader among themselves. */
   public void resignLeadership(String reason) {
     supervisor.findMember().ifPresent(member -> member.resignLeadership(reason));
@@ -234,22 +244,26 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   private byte[] encodeEntry(
       long offset, List<? extends Change> changes, CatalogEntry.@Nullable Part part) {
-    byte[] entry =
-        StoredFormat.encode(
-            new CatalogEntry(
-                UUID.randomUUID(),
-                offset,
-                getLocalState().version(),
-                List.copyOf(changes),
-                clock.getEpochMicros(),
-                part));
-    if (entry.length > RaftSettings.MAX_ENTRY_BYTES) {
+    CatalogEntry entry =
+        new CatalogEntry(
+            UUID.randomUUID(),
+            offset,
+            getLocalState().version(),
+            List.copyOf(changes),
+            clock.getEpochMicros(),
+            part);
+    try {
+      return StoredFormat.encode(entry, RaftSettings.MAX_ENTRY_BYTES);
+    } catch (TrivetException e) {
+      if (e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw e;
+      }
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the transaction's catalog entry has %d bytes, over the limit of %d; commit fewer loads"
-              .formatted(entry.length, RaftSettings.MAX_ENTRY_BYTES));
+          "the transaction's catalog entry is over the limit of %d bytes; commit fewer loads or definitions"
+              .formatted(RaftSettings.MAX_ENTRY_BYTES),
+          e);
     }
-    return entry;
   }
 
   /**
@@ -301,6 +315,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
       return callLeader(attempt, request);
     } catch (TrivetException e) {
       if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW
+          && e.getSqlState() != SqlState.PROGRAM_LIMIT_EXCEEDED
           && e.getSqlState() != SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
         mayBeAppended.set(true);
       }

@@ -54,9 +54,16 @@ final class RaftMember implements AutoCloseable {
   private static final int POLLS_PER_ELECTION_TIMEOUT = 10;
   private static final int MAX_STALLED_POLL_COUNT = 6 * POLLS_PER_ELECTION_TIMEOUT;
 
-  /** To the leader. CANNOT_CONNECT_NOW means that the entry was not appended. */
+  /**
+   * To the leader. CANNOT_CONNECT_NOW means that the entry was not appended, and so does
+   * PROGRAM_LIMIT_EXCEEDED for one that would take the catalog past {@code limitBytes}.
+   */
   @MessageId("raft.submit_entry")
-  record SubmitEntry(byte[] entry) implements Request<Outcome> {}
+  record SubmitEntry(byte[] entry, long limitBytes) implements Request<Outcome> {
+    SubmitEntry(byte[] entry) {
+      this(entry, CatalogSizeLimit.UNLIMITED);
+    }
+  }
 
   /** To the leader: returns a version that contains every entry committed before the request. */
   @MessageId("raft.read_version")
@@ -81,6 +88,7 @@ final class RaftMember implements AutoCloseable {
   private final FollowerProgress followers = new FollowerProgress();
   private final RaftRpc rpc;
   private final CatalogStateMachine stateMachine;
+  private final CatalogSizeLimit sizeLimit;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final Elections elections;
@@ -107,6 +115,7 @@ final class RaftMember implements AutoCloseable {
     MemberStateFile stateFile = new MemberStateFile(disk, memberIds);
     stateMachine =
         new CatalogStateMachine(disk, logDirectory, stateFile, followers::triggerHeartbeats);
+    sizeLimit = new CatalogSizeLimit(stateMachine::getImage);
     logDirectory.rewriteLastSegments();
     List<EntryChecksum> entries = logDirectory.listEntries();
     checkLogRange(entries, stateMachine.getStateMachineStorage());
@@ -372,6 +381,7 @@ final class RaftMember implements AutoCloseable {
             .setMessage(Message.valueOf(ByteString.copyFrom(request.entry)))
             .setType(RaftClientRequest.writeRequestType())
             .build();
+    long reservedBytes = sizeLimit.reserveGrowth(request.entry, request.limitBytes);
     try {
       // Ratis fails the write when this leader steps down, as it does without a quorum.
       RaftClientReply reply = Futures.await(server.submitClientRequestAsync(write));
@@ -381,6 +391,8 @@ final class RaftMember implements AutoCloseable {
       return Serialization.fromBytes(reply.getMessage().getContent().toByteArray(), Outcome.class);
     } catch (IOException | TrivetException e) {
       throw new TrivetException(SqlState.CONNECTION_FAILURE, "replication failed: " + e, e);
+    } finally {
+      sizeLimit.releaseBytes(reservedBytes);
     }
   }
 

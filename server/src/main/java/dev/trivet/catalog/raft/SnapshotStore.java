@@ -4,9 +4,16 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFile;
+import dev.trivet.io.disk.DiskStreams;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.DigestOutputStream;
+import java.security.MessageDigest;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +41,7 @@ final class SnapshotStore implements StateMachineStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
   static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/sm";
   private static final String RECEIVED_DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/tmp";
+  private static final String TEMPORARY_SUFFIX = ".tmp";
 
   /** The image after the log entry {@code lastEntry}. */
   record Snapshot(TermIndex lastEntry, CatalogImage image) {}
@@ -49,10 +57,10 @@ final class SnapshotStore implements StateMachineStorage {
   /** Makes the newest readable file the latest snapshot, and returns its contents. */
   Optional<Snapshot> readNewestSnapshot() {
     for (TermIndex lastEntry : listSnapshots()) {
-      byte[] bytes = readFile(lastEntry);
-      try {
-        CatalogImage image = StoredFormat.decode(bytes, CatalogImage.class);
-        latest = describeFile(lastEntry, bytes);
+      try (DiskFile file = disk.open(getFileName(lastEntry))) {
+        MD5Hash digest = computeDigest(file);
+        CatalogImage image = StoredFormat.read(() -> openInput(file), CatalogImage.class);
+        latest = describeFile(lastEntry, digest);
         return Optional.of(new Snapshot(lastEntry, image));
       } catch (TrivetException e) {
         if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
@@ -66,14 +74,17 @@ final class SnapshotStore implements StateMachineStorage {
 
   /** Stores {@code snapshot} durably. A failure leaves the latest snapshot's file in place. */
   void writeSnapshot(Snapshot snapshot) {
-    byte[] bytes = StoredFormat.encode(snapshot.image());
     long previousIndex = getLatestIndex();
+    String name = getFileName(snapshot.lastEntry());
+    MD5Hash digest;
     try {
-      disk.replaceFile(getFileName(snapshot.lastEntry()), bytes, new IoAccount());
+      digest = writeImage(snapshot.image(), name + TEMPORARY_SUFFIX);
+      disk.rename(name + TEMPORARY_SUFFIX, name);
+      disk.syncDirectory(DIRECTORY_NAME);
     } finally {
       deleteAuxiliaryFiles();
     }
-    latest = describeFile(snapshot.lastEntry(), bytes);
+    latest = describeFile(snapshot.lastEntry(), digest);
     // A newer snapshot may have arrived from the leader meanwhile.
     listSnapshots().stream()
         .filter(old -> old.getIndex() < getLatestIndex() && old.getIndex() != previousIndex)
@@ -104,10 +115,11 @@ final class SnapshotStore implements StateMachineStorage {
    */
   boolean isLatestCorrupt() {
     SingleFileSnapshotInfo snapshot = latest;
-    try {
-      return snapshot != null
-          && !computeDigest(readFile(snapshot.getTermIndex()))
-              .equals(snapshot.getFile().getFileDigest());
+    if (snapshot == null) {
+      return false;
+    }
+    try (DiskFile file = disk.open(getFileName(snapshot.getTermIndex()))) {
+      return !computeDigest(file).equals(snapshot.getFile().getFileDigest());
     } catch (TrivetException _) {
       return !Thread.currentThread().isInterrupted();
     }
@@ -146,7 +158,7 @@ final class SnapshotStore implements StateMachineStorage {
   /** Deletes what a failed write has left, and Ratis's digest files, which nothing reads. */
   private void deleteAuxiliaryFiles() {
     disk.list(DIRECTORY_NAME).stream()
-        .filter(name -> name.endsWith(".tmp") || name.endsWith(MD5FileUtil.MD5_SUFFIX))
+        .filter(name -> name.endsWith(TEMPORARY_SUFFIX) || name.endsWith(MD5FileUtil.MD5_SUFFIX))
         .forEach(name -> disk.delete(DIRECTORY_NAME + "/" + name));
   }
 
@@ -161,19 +173,37 @@ final class SnapshotStore implements StateMachineStorage {
         .toList();
   }
 
-  private byte[] readFile(TermIndex lastEntry) {
-    return disk.readFile(getFileName(lastEntry), new IoAccount());
+  /** Returns the digest of the new file, which is synced and decodes. */
+  private MD5Hash writeImage(CatalogImage image, String name) {
+    try (DiskFile file = disk.create(name)) {
+      StoredFormat.write(image, DiskStreams.openOutput(file, new IoAccount()));
+      file.sync();
+    }
+    try (DiskFile file = disk.open(name)) {
+      MD5Hash digest = computeDigest(file);
+      StoredFormat.verify(() -> openInput(file), CatalogImage.class);
+      return digest;
+    }
+  }
+
+  private static InputStream openInput(DiskFile file) {
+    return DiskStreams.openInput(file, new IoAccount());
   }
 
   /** A follower compares the digest before it replaces its own snapshots and log. */
-  private SingleFileSnapshotInfo describeFile(TermIndex lastEntry, byte[] bytes) {
+  private SingleFileSnapshotInfo describeFile(TermIndex lastEntry, MD5Hash digest) {
     return new SingleFileSnapshotInfo(
-        new FileInfo(disk.getRoot().resolve(getFileName(lastEntry)), computeDigest(bytes)),
-        lastEntry);
+        new FileInfo(disk.getRoot().resolve(getFileName(lastEntry)), digest), lastEntry);
   }
 
-  private static MD5Hash computeDigest(byte[] bytes) {
-    return MD5Hash.newInstance(MD5FileUtil.newMD5().digest(bytes));
+  private static MD5Hash computeDigest(DiskFile file) {
+    MessageDigest digest = MD5FileUtil.newMD5();
+    try (InputStream input = openInput(file)) {
+      input.transferTo(new DigestOutputStream(OutputStream.nullOutputStream(), digest));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return MD5Hash.newInstance(digest.digest());
   }
 
   private static String getFileName(TermIndex lastEntry) {

@@ -7,6 +7,7 @@ import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.sql.ast.RoleName;
 import dev.trivet.sql.ast.Statement;
 import java.util.ArrayList;
@@ -16,7 +17,11 @@ import java.util.Map;
 import java.util.Set;
 
 /** Turns the clauses of a GRANT or a REVOKE into edits of access control lists. */
-record PrivilegeEdits(Statement.PrivilegeChange change, List<Long> granteeIds) {
+record PrivilegeEdits(
+    Statement.PrivilegeChange change, List<Long> granteeIds, DefinitionContext context) {
+  /** A grant in its edit, in the lists that a transaction derives from it, and in their index. */
+  private static final long BYTES_PER_GRANT = 160;
+
   private static final RoleName PUBLIC = new RoleName.Named("public");
 
   static PrivilegeEdits resolveGrantees(
@@ -28,7 +33,8 @@ record PrivilegeEdits(Statement.PrivilegeChange change, List<Long> granteeIds) {
             .map(
                 name ->
                     name.equals(PUBLIC) ? ObjectIds.PUBLIC_ROLE : context.resolveRole(name).id())
-            .toList());
+            .toList(),
+        context);
   }
 
   /** Returns the privileges that the statement names for an object of {@code kind}. */
@@ -49,6 +55,8 @@ record PrivilegeEdits(Statement.PrivilegeChange change, List<Long> granteeIds) {
       throw new TrivetException(
           SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
     }
+    TimeSlice.checkpoint();
+    context.reserveWorkingBytes(BYTES_PER_GRANT * granteeIds.size() * grantorIds.size());
     List<Acl.Grant> grants = new ArrayList<>();
     for (long granteeId : granteeIds) {
       grantorIds.forEach(

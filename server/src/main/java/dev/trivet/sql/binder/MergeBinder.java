@@ -2,9 +2,11 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.JoinType;
 import dev.trivet.sql.ast.MergeClause;
 import dev.trivet.sql.ast.SqlExpression;
@@ -16,6 +18,12 @@ import java.util.List;
 /** Binds the query of a MERGE. The statistics of {@code table} cover its hidden columns. */
 final class MergeBinder {
   private static final Constant ZERO = Constant.ofLong(DataType.BIGINT, 0);
+
+  /** A column's entry in a clause's list of values. */
+  private static final long BYTES_PER_COLUMN = 8;
+
+  /** A branch of a column's CASE, with its comparison and its value. */
+  private static final long BYTES_PER_BRANCH = 4L * Expressions.BYTES_PER_TERM;
 
   private final BindContext context;
   private final Table table;
@@ -89,7 +97,12 @@ final class MergeBinder {
   }
 
   private BoundClause bindClause(MergeClause clause, int number, Scope scope) {
+    TimeSlice.checkpoint();
     changes.requirePrivilege(clause.getPrivilege());
+    // An INSERT assigns every column, however few it names.
+    long columnBytes =
+        BYTES_PER_COLUMN + (clause.action() instanceof MergeClause.Insert ? BYTES_PER_BRANCH : 0);
+    context.getSession().reserveWorkingBytes(columnBytes * getTableColumns().size());
     SqlExpression syntax = clause.condition();
     Expression condition =
         syntax == null
@@ -124,7 +137,7 @@ final class MergeBinder {
         indexes.size(),
         !insert.columnNames().isEmpty(),
         merge.table().position());
-    DefaultBinder defaults = new DefaultBinder(context, table);
+    DefaultBinder defaults = changes.defaults();
     List<Expression> assigned =
         new ExpressionBinder(context, scope, "VALUES")
             .bindForAssignment(
@@ -151,6 +164,7 @@ final class MergeBinder {
 
   private Expression selectValue(
       List<BoundClause> clauses, Column clauseNumber, int columnIndex, Expression defaultValue) {
+    TimeSlice.checkpoint();
     List<BoundClause> assigning =
         clauses.stream()
             .filter(clause -> !clause.values.get(columnIndex).equals(defaultValue))

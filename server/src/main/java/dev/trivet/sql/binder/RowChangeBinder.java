@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Binds the queries of a DELETE or an UPDATE. The statistics of {@code table} cover its hidden
  * columns.
  */
-record RowChangeBinder(BindContext context, Table table) {
+record RowChangeBinder(BindContext context, Table table, DefaultBinder defaults) {
   private static final int ADDRESS_COLUMN_COUNT = HiddenColumn.COUNT - HiddenColumn.STORED_COUNT;
 
   /** The addresses are distinct, so the sum of their bits is their union. */
@@ -37,6 +37,10 @@ record RowChangeBinder(BindContext context, Table table) {
       SELECT section_key, load_id, word_index, sum(row_bits)::bigint, count(*)
       FROM addresses AS a (section_key, load_id, word_index, row_bits)
       GROUP BY 1, 2, 3""";
+
+  RowChangeBinder(BindContext context, Table table) {
+    this(context, table, new DefaultBinder(context, table));
+  }
 
   /**
    * Returns the rows of a DELETE's deletion load, or an UPDATE's new rows with the hidden columns
@@ -147,9 +151,7 @@ record RowChangeBinder(BindContext context, Table table) {
             .bindForAssignment(
                 assignments.stream().map(Statement.Assignment::value).toList(),
                 assignedIndexes.stream().map(target.columns()::get).toList(),
-                index ->
-                    new DefaultBinder(context, table)
-                        .bindColumn(List.copyOf(assignedIndexes).get(index)))
+                index -> defaults.bindColumn(List.copyOf(assignedIndexes).get(index)))
             .iterator();
     assignedIndexes.forEach(index -> values.set(index, assignedValues.next()));
     return values;

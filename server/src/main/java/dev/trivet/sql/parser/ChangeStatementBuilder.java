@@ -5,6 +5,7 @@ import static dev.trivet.sql.parser.Tokens.getQualifiedName;
 
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.MergeClause;
 import dev.trivet.sql.ast.SqlExpression;
@@ -16,7 +17,9 @@ import dev.trivet.sql.parser.PostgresParser.MergeInsertContext;
 import dev.trivet.sql.parser.PostgresParser.QueryContext;
 import dev.trivet.sql.parser.PostgresParser.RowChangeContext;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -68,14 +71,18 @@ final class ChangeStatementBuilder {
   private static List<MergeClause> buildMergeClauses(
       List<MergeClauseContext> contexts, ExpressionBuilder expressions) {
     List<MergeClause> clauses = new ArrayList<>();
+    Set<Boolean> endedKinds = new HashSet<>();
     for (MergeClauseContext clause : contexts) {
+      TimeSlice.checkpoint();
       boolean isMatched = clause.matched != null;
-      if (clauses.stream()
-          .anyMatch(earlier -> earlier.isMatched() == isMatched && earlier.condition() == null)) {
+      if (endedKinds.contains(isMatched)) {
         throw new SqlException(
             SqlState.SYNTAX_ERROR,
             "unreachable WHEN clause specified after unconditional WHEN clause",
             Tokens.getPosition(clause));
+      }
+      if (clause.condition == null) {
+        endedKinds.add(isMatched);
       }
       clauses.add(
           new MergeClause(

@@ -1,0 +1,134 @@
+package dev.trivet.catalog.raft;
+
+import dev.trivet.catalog.CatalogObject;
+import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.ObjectEdit;
+import dev.trivet.catalog.StoredRelation;
+import dev.trivet.catalog.View;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Keeps entries out of the log that would take the catalog past its limit. The leader decides
+ * before it appends, so no replay depends on the limit or on how a release estimates sizes.
+ */
+public final class CatalogSizeLimit {
+  /** The limit of an entry that is exempt. */
+  static final long UNLIMITED = 0;
+
+  /** Sessions take half of the heap, and the result cache and the query history a tenth. */
+  public static final long DEFAULT_BYTES = Runtime.getRuntime().maxMemory() * 3 / 10;
+
+  /** Far more than the heap that a byte of an entry typically adds. */
+  private static final long PRESUMED_GROWTH_FACTOR = 64;
+
+  private final Supplier<CatalogImage> getImage;
+
+  /** The growth from the entries that are admitted and may not be applied yet. */
+  private long reservedBytes;
+
+  CatalogSizeLimit(Supplier<CatalogImage> getImage) {
+    this.getImage = getImage;
+  }
+
+  /**
+   * Returns whether {@code changes} must work in a full catalog: they remove something, although
+   * its history may grow, or they keep the cluster and its audit log running.
+   */
+  static boolean isExempt(List<? extends Change> changes, CatalogState state) {
+    return changes.stream().allMatch(change -> isExempt(change, state));
+  }
+
+  /** Returns the reserved bytes, which the caller must release once the entry has an outcome. */
+  long reserveGrowth(byte[] entry, long limitBytes) {
+    if (limitBytes == UNLIMITED) {
+      return 0;
+    }
+    CatalogImage image = getImage.get();
+    long presumedBytes = PRESUMED_GROWTH_FACTOR * entry.length;
+    // Far below the limit, the leader saves applying the entry twice.
+    if (image.partsByLoadId().isEmpty() && tryReserveBytes(presumedBytes, limitBytes / 2)) {
+      return presumedBytes;
+    }
+    CatalogImage.Transition trial =
+        image.applyEntry(StoredFormat.decode(entry, CatalogEntry.class));
+    long sizeBytes = image.state().estimateHeapBytes();
+    long growthBytes = Math.max(0, trial.image().state().estimateHeapBytes() - sizeBytes);
+    if (growthBytes > 0 && !tryReserveBytes(growthBytes, limitBytes)) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          ("the catalog is full: it has %d bytes, this commit adds %d, and the limit is %d; drop"
+                  + " objects, lower trivet.retention to release dropped tables, or enlarge the"
+                  + " coordinators' heaps")
+              .formatted(sizeBytes, growthBytes, limitBytes));
+    }
+    return growthBytes;
+  }
+
+  synchronized void releaseBytes(long bytes) {
+    reservedBytes -= bytes;
+  }
+
+  private synchronized boolean tryReserveBytes(long bytes, long limitBytes) {
+    boolean fits = getImage.get().state().estimateHeapBytes() + reservedBytes + bytes <= limitBytes;
+    reservedBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  private static boolean isExempt(Change change, CatalogState state) {
+    return switch (change) {
+      case Change.DropTable _,
+          Change.DropView _,
+          Change.DropColumn _,
+          Change.DropUser _,
+          Change.TruncateTable _,
+          Change.DeleteRows _,
+          Change.ReleaseHistory _,
+          Change.Require _,
+          Change.RequireEpoch _,
+          Change.RequireRunning _,
+          Change.BeginLoad _,
+          Change.AbortLoads _,
+          Change.CompactLoads _,
+          Change.MoveReplicas _,
+          Change.Initialize _ ->
+          true;
+      case Change.EditObjects edit -> edit.edits().stream().allMatch(CatalogSizeLimit::isExempt);
+      case Change.CommitLoads commit ->
+          state
+              .findRelation(commit.records().getFirst().tableId())
+              .filter(CatalogObject::isInternal)
+              .isPresent();
+      // It may adapt a view to a dropped column.
+      case Change.CreateView create -> hasSameText(create.view(), state);
+      case Change.SetMaterializedQuery set -> hasSameText(set.query(), state);
+      // One that adds nothing, such as a change of the placement, passes the check.
+      default -> false;
+    };
+  }
+
+  private static boolean hasSameText(View view, CatalogState state) {
+    return state
+        .findRelation(view.id())
+        .flatMap(StoredRelation::findQuery)
+        .filter(stored -> stored.sql().equals(view.sql()))
+        .isPresent();
+  }
+
+  private static boolean isExempt(ObjectEdit edit) {
+    return switch (edit) {
+      case ObjectEdit.DropSchema _,
+          ObjectEdit.DropTemporarySchemas _,
+          ObjectEdit.SetSystemSetting _,
+          ObjectEdit.SetOwner _,
+          ObjectEdit.RevokeAll _,
+          ObjectEdit.RevokeRole _ ->
+          true;
+      case ObjectEdit.EditAcl acl -> acl.edit().revoke();
+      default -> false;
+    };
+  }
+}

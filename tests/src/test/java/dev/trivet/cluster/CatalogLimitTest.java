@@ -1,0 +1,112 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.User;
+import dev.trivet.catalog.raft.RaftCatalog;
+import dev.trivet.columnar.DataType;
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.table.TableLayout;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("external")
+class CatalogLimitTest extends ClusterFixture {
+  private static final String LONG_TEXT = "'" + "x".repeat(16_000) + "'";
+
+  @Test
+  void fullCatalogRefusesGrowthAndAllowsRemovals() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE TABLE events AS SELECT i, i AS j FROM generate_series(1, 100) g(i)");
+      client.execute("CREATE TABLE stage AS SELECT * FROM events");
+      client.execute("CREATE VIEW report AS SELECT i, " + LONG_TEXT + " AS note FROM events");
+      client.execute("CREATE ROLE reader");
+      RaftCatalog catalog = (RaftCatalog) cluster.getCoordinator("coordinator-0").getCatalog();
+      long sizeBytes = catalog.getLocalState().estimateHeapBytes();
+      catalog.setLimitBytes(sizeBytes);
+
+      for (String sql :
+          List.of(
+              "CREATE TABLE other (id int)",
+              "CREATE VIEW other AS SELECT 1",
+              "CREATE SCHEMA other",
+              "CREATE ROLE other",
+              "COMMENT ON TABLE events IS 'text'",
+              "GRANT SELECT ON events TO reader",
+              "ALTER TABLE events ALTER i SET DEFAULT 1",
+              "INSERT INTO events VALUES (0, 0)")) {
+        checkFailure(client, sql, "54000", "the catalog is full");
+      }
+      assertThat(catalog.getLocalState().estimateHeapBytes()).isEqualTo(sizeBytes);
+
+      catalog.setLimitBytes(1);
+      client.execute("DELETE FROM events WHERE i > 50");
+      client.execute("ALTER TABLE events DROP COLUMN j");
+      client.execute("TRUNCATE stage");
+      client.execute("DROP TABLE stage");
+      client.execute("DROP VIEW report");
+      client.execute("DROP ROLE reader");
+      client.execute("ALTER SYSTEM SET trivet.retention = 0");
+
+      catalog.setLimitBytes(sizeBytes);
+      client.execute("INSERT INTO events VALUES (0)");
+      assertThat(catalog.getLocalState().tables().get("events").getRowCount()).isEqualTo(51);
+    }
+  }
+
+  @Test
+  void grantsAndMergeClausesAreChargedToTheSession() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      List<Change> changes = new ArrayList<>();
+      for (int index = 0; index < 10_000; index++) {
+        changes.add(
+            new Change.PutUser(User.createRole("reader_" + index, 1_000_000 + index), false));
+      }
+      TableLayout layout =
+          TableLayout.of(
+              List.of(new TableLayout.ColumnLayout("id", DataType.INTEGER, false)),
+              TableLayout.Distribution.RANDOM,
+              List.of());
+      for (int index = 0; index < 1000; index++) {
+        changes.add(new Change.CreateTable(2_000_000 + index, "table_" + index, layout));
+      }
+      long _ = cluster.getCoordinator("coordinator-0").getCatalog().commitChanges(changes);
+      checkFailure(
+          client,
+          "GRANT ALL ON ALL TABLES IN SCHEMA public TO "
+              + joinTerms(10_000, ",", "reader_%d"::formatted),
+          "53200",
+          "");
+
+      client.execute(
+          "CREATE TABLE wide (%s)".formatted(joinTerms(1500, ",", "c%d int"::formatted)));
+      checkFailure(
+          client,
+          "MERGE INTO wide USING table_0 ON c0 = id "
+              + "WHEN NOT MATCHED AND id > 0 THEN INSERT DEFAULT VALUES ".repeat(20_000),
+          "53200",
+          "binding");
+    }
+  }
+
+  private static String joinTerms(int count, String separator, IntFunction<String> formatTerm) {
+    return IntStream.range(0, count).mapToObj(formatTerm).collect(Collectors.joining(separator));
+  }
+
+  private static void checkFailure(SqlClient client, String sql, String sqlState, String message) {
+    assertThatThrownBy(() -> client.execute(sql), sql.substring(0, Math.min(60, sql.length())))
+        .hasMessageContaining(message)
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo(sqlState));
+  }
+}
