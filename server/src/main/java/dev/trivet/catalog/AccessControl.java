@@ -188,6 +188,7 @@ public final class AccessControl {
    * must last to the commit.
    */
   public void checkPrivilege(CatalogObject object, Privilege privilege) {
+    checkGrantsKnown(role.id(), object, privilege);
     if (!hasPrivilege(object, privilege)) {
       throw createDenial(object, privilege);
     }
@@ -204,6 +205,7 @@ public final class AccessControl {
    * snapshot may have another text and owner than the latest state, so both owners must.
    */
   public void checkViewRead(View view, StoredRelation relation) {
+    checkGrantsKnown(view.getOwnerId(), relation, Privilege.SELECT);
     if (!hasPrivilege(view.getOwnerId(), relation, Privilege.SELECT)
         || (states.hasOldSnapshot()
             && !hasPrivilege(latest.findVersion(view).getOwnerId(), relation, Privilege.SELECT))) {
@@ -316,7 +318,34 @@ public final class AccessControl {
     return !states.hasOldSnapshot()
             || !answer.equals(rule.apply(base.getRights(roleId), base.findVersion(object)))
         ? answer
-        : rule.apply(latest.getRights(roleId), latest.findVersion(object));
+        : rule.apply(
+            latest.getRights(roleId),
+            // A search path must not skip such a schema, so only checkGrantsKnown refuses it.
+            object instanceof StoredRelation && hasUnknownGrants(object)
+                ? removeGrants(object)
+                : latest.findVersion(object));
+  }
+
+  /** Returns whether a revocation since the snapshot may have preceded a drop of the object. */
+  private boolean hasUnknownGrants(CatalogObject object) {
+    return states.base.database().revocationCount() != states.latest.database().revocationCount()
+        && !(object instanceof User)
+        && latest.findStoredVersion(object).isEmpty()
+        && base.findStoredVersion(object).isPresent();
+  }
+
+  private void checkGrantsKnown(long roleId, CatalogObject object, Privilege privilege) {
+    if (hasUnknownGrants(object)
+        && !latest.getRights(roleId).hasPrivilege(removeGrants(object), privilege)) {
+      throw CatalogEditor.createConflict(
+          "another transaction has dropped %s, whose grants may have been revoked",
+          object.formatName());
+    }
+  }
+
+  private static CatalogObject removeGrants(CatalogObject object) {
+    return object.withProperties(
+        ObjectProperties.of(object.properties().schemaId(), ObjectIds.NONE));
   }
 
   private void requireUntilCommit(CatalogObject object, Privilege privilege) {
@@ -348,7 +377,12 @@ public final class AccessControl {
     }
 
     CatalogObject findVersion(CatalogObject object) {
-      return state.findObject(object.id()).orElse(object);
+      return findStoredVersion(object).orElse(object);
+    }
+
+    /** A retained table has the owner and the grants that it had when it was dropped. */
+    Optional<CatalogObject> findStoredVersion(CatalogObject object) {
+      return state.findObject(object.id()).or(() -> state.findRetainedTable(object.id()));
     }
   }
 }

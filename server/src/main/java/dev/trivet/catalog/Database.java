@@ -11,14 +11,20 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster's only database. {@code settings} has each changed {@link SystemSetting}. */
+/**
+ * The cluster's only database.
+ *
+ * @param settings each changed {@link SystemSetting}
+ * @param revocationCount see {@link ObjectEdit.CountRevocation}
+ */
 public record Database(
     long id,
     String name,
     ObjectProperties properties,
     List<Schema> schemas,
     List<DefaultAcl> defaultAcls,
-    Map<String, Long> settings)
+    Map<String, Long> settings,
+    long revocationCount)
     implements CatalogObject {
   public static final String NAME = "trivet";
 
@@ -37,7 +43,8 @@ public record Database(
                       ObjectKind.SCHEMA, Privilege.USAGE, Privilege.CREATE),
                   null)),
           List.of(),
-          Map.of());
+          Map.of(),
+          0);
 
   public Database {
     settings = Map.copyOf(Objects.requireNonNullElse(settings, Map.of()));
@@ -58,7 +65,7 @@ public record Database(
 
   @Override
   public Database withProperties(ObjectProperties newProperties) {
-    return new Database(id, name, newProperties, schemas, defaultAcls, settings);
+    return new Database(id, name, newProperties, schemas, defaultAcls, settings, revocationCount);
   }
 
   public Optional<Schema> findSchema(String schemaName) {
@@ -115,7 +122,8 @@ public record Database(
     if (!acl.hasSameGrants(scope.createInitialAcl())) {
       entries.add(new DefaultAcl(scope, acl));
     }
-    return new Database(id, name, properties, schemas, List.copyOf(entries), settings);
+    return new Database(
+        id, name, properties, schemas, List.copyOf(entries), settings, revocationCount);
   }
 
   Database addSchema(Schema added) {
@@ -125,7 +133,8 @@ public record Database(
         properties,
         Stream.concat(schemas.stream(), Stream.of(added)).toList(),
         defaultAcls,
-        settings);
+        settings,
+        revocationCount);
   }
 
   Database removeSchema(long schemaId) {
@@ -135,7 +144,8 @@ public record Database(
         properties,
         schemas.stream().filter(schema -> schema.id() != schemaId).toList(),
         defaultAcls.stream().filter(entry -> entry.scope().schemaId() != schemaId).toList(),
-        settings);
+        settings,
+        revocationCount);
   }
 
   Database replaceSchema(Schema changed) {
@@ -145,12 +155,17 @@ public record Database(
         properties,
         schemas.stream().map(schema -> schema.id() == changed.id() ? changed : schema).toList(),
         defaultAcls,
-        settings);
+        settings,
+        revocationCount);
+  }
+
+  Database countRevocation() {
+    return new Database(id, name, properties, schemas, defaultAcls, settings, revocationCount + 1);
   }
 
   Database withSetting(String settingName, @Nullable Long value) {
     Map<String, Long> changed = new HashMap<>(settings);
     changed.compute(settingName, (_, _) -> value);
-    return new Database(id, name, properties, schemas, defaultAcls, changed);
+    return new Database(id, name, properties, schemas, defaultAcls, changed, revocationCount);
   }
 }

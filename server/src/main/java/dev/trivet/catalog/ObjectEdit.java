@@ -12,6 +12,19 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface ObjectEdit {
+  /** Returns whether a role may lose a privilege that an owner or a grant has given it. */
+  default boolean revokesPrivilege() {
+    return this instanceof SetOwner
+        || this instanceof RevokeAll
+        || (this instanceof EditAcl(long _, AclEdit edit) && edit.revoke());
+  }
+
+  /**
+   * Accompanies each edit that {@link #revokesPrivilege}. While the count stays the same, an old
+   * snapshot's grants hold even for an object that was dropped since.
+   */
+  record CountRevocation() implements ObjectEdit {}
+
   record RenameView(long viewId, long schemaId, String newName) implements ObjectEdit {}
 
   record CreateSchema(Schema schema) implements ObjectEdit {}

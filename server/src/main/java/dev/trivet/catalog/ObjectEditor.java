@@ -58,6 +58,7 @@ final class ObjectEditor implements CatalogObjects {
         views.remove(view.getKey());
         putObject(view.withName(newName).withProperties(view.properties().withSchema(schemaId)));
       }
+      case ObjectEdit.CountRevocation _ -> database = database.countRevocation();
       case ObjectEdit.CreateSchema(Schema schema) -> createSchema(schema);
       case ObjectEdit.RenameSchema(long schemaId, String name, String newName) -> {
         Schema schema = new Precondition.SameSchema(name, schemaId).getSchema(database);

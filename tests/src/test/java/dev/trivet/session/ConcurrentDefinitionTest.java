@@ -72,6 +72,12 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE VIEW own AS TABLE secrets; INSERT INTO archive TABLE own | REVOKE SELECT ON secrets FROM @user | SELECT 1
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders; INSERT INTO @b.orders VALUES (9, 9) | UNDROP TABLE @b.orders; ALTER TABLE @b.orders DROP id; DROP TABLE @b.orders | SELECT 1
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders; TRUNCATE @b.orders | UNDROP TABLE @b.orders; INSERT INTO @b.orders VALUES (3); DROP TABLE @b.orders | SELECT 1
+          ALTER TABLE orders ADD FOREIGN KEY (id) REFERENCES archive | DROP TABLE archive | SELECT 1
+          CREATE TABLE stock (id int REFERENCES archive) | ALTER TABLE archive DROP CONSTRAINT archive_pkey | SELECT 1
+          DROP TABLE archive | ALTER TABLE orders ADD FOREIGN KEY (id) REFERENCES archive | SELECT 1
+          ALTER TABLE archive DROP CONSTRAINT archive_pkey | CREATE TABLE stock (id int REFERENCES archive) | SELECT 1
+          ALTER TABLE archive DROP id | CREATE TABLE stock (id int REFERENCES archive) | SELECT 1
+          ALTER TABLE archive ALTER id TYPE text | CREATE TABLE stock (id int REFERENCES archive) | SELECT 1
           """)
   void refusesCommitThatReliesOnAChangedFact(String firstSql, String concurrentSql, String lastSql)
       throws SQLException {

@@ -95,8 +95,12 @@ public final class ObjectChanges {
   }
 
   public void editObjects(List<? extends ObjectEdit> edits) {
-    if (!edits.isEmpty()) {
-      transaction.stageChange(new Change.EditObjects(List.copyOf(edits)));
+    List<ObjectEdit> staged = new ArrayList<>(edits);
+    if (edits.stream().anyMatch(ObjectEdit::revokesPrivilege)) {
+      staged.add(new ObjectEdit.CountRevocation());
+    }
+    if (!staged.isEmpty()) {
+      transaction.stageChange(new Change.EditObjects(List.copyOf(staged)));
     }
   }
 

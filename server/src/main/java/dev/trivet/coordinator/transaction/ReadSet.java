@@ -2,6 +2,7 @@ package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.KeyConstraint;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.Precondition;
@@ -9,6 +10,7 @@ import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableConstraints;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import java.util.ArrayDeque;
@@ -180,6 +182,22 @@ final class ReadSet {
       List<View> dependents = statementState.findDependents(relationId);
       if (preconditions.add(new Precondition.KnownDependents(relationId, dependents))) {
         pending.addAll(dependents);
+      }
+    }
+  }
+
+  /** Requires that no other transaction adds a foreign key that refers to the table. */
+  void requireReferences(long tableId) {
+    preconditions.add(Precondition.KnownReferences.of(statementState, tableId));
+  }
+
+  /** Requires the tables to which the table's foreign keys refer, unless those are committed. */
+  void requireReferencedTables(long tableId, TableConstraints constraints) {
+    List<KeyConstraint> committedKeys =
+        findTable(tableId).map(table -> table.getConstraints().keys()).orElse(List.of());
+    for (KeyConstraint key : constraints.keys()) {
+      if (key.reference() != null && !committedKeys.contains(key)) {
+        findCommittedKey(key.reference().tableId()).ifPresent(this::requireRelation);
       }
     }
   }

@@ -169,6 +169,9 @@ public final class Transaction implements AutoCloseable {
     getReadSet().requireRows(tableId);
     readSet.findCommittedKey(tableId).ifPresent(readSet::requireRelationAndDependents);
 
+    if (!cascade) {
+      readSet.requireReferences(tableId);
+    }
     return new Change.DropTable(tableId, cascade);
   }
 
@@ -184,6 +187,12 @@ public final class Transaction implements AutoCloseable {
     if (change instanceof Change.DropColumn || change instanceof Change.RenameColumn) {
       // This transaction may have copied the column, but not its values in rows committed since.
       readSet.requireRows(tableId);
+    }
+    if (change instanceof Change.DropColumn || change instanceof Change.RedefineTable) {
+      readSet.requireReferences(tableId);
+    }
+    if (change instanceof Change.RedefineTable redefine) {
+      readSet.requireReferencedTables(tableId, redefine.constraints());
     }
     if (loads.stream()
         .anyMatch(load -> !load.isStaged() && load.getRecord().tableId() == tableId)) {
