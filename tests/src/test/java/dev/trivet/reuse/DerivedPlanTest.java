@@ -100,10 +100,10 @@ class DerivedPlanTest {
     String deadline =
         sql.selectRows("SELECT now() AT TIME ZONE 'UTC' + interval '1 hour'").getFirst();
     String slowTerms =
-        IntStream.range(0, 1500)
+        IntStream.range(0, 1000)
             .mapToObj(
                 index ->
-                    "length(md5(repeat('%d', CASE WHEN localtimestamp > '%s' THEN 30000000 ELSE 1 END)))"
+                    "length(regexp_replace(repeat('%d', CASE WHEN localtimestamp > '%s' THEN 1000000 ELSE 1 END), '.', 'x', 'g'))"
                         .formatted(index, deadline))
             .collect(Collectors.joining(", "));
     String url = cluster.getJdbcUrl().replaceAll("\\?.*", "");
