@@ -4,7 +4,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -34,7 +33,7 @@ record DirectoryStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public void writeObject(String name, long length, InputStream content) {
+  public void writeObject(String name, long length, Content content) {
     var _ =
         runOperation(
             "write",
@@ -44,10 +43,10 @@ record DirectoryStore(Path root) implements ObjectStore {
               createDirectories(directory);
               Path temporary = Files.createTempFile(directory, null, TEMPORARY_SUFFIX);
               try (FileChannel channel = FileChannel.open(temporary, StandardOpenOption.WRITE)) {
-                OutputStream output =
-                    new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
-                content.transferTo(output);
-                output.flush();
+                try (OutputStream output =
+                    new BufferedOutputStream(Files.newOutputStream(temporary), BUFFER_BYTES)) {
+                  content.writeTo(output);
+                }
                 channel.force(true);
                 Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
               } finally {

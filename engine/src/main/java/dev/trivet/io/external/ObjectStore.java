@@ -1,6 +1,8 @@
 package dev.trivet.io.external;
 
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -11,8 +13,17 @@ import java.util.function.Predicate;
  * Thread-safe.
  */
 public interface ObjectStore {
+  /** Writes the bytes of an object. It may close {@code output}. */
+  interface Content {
+    void writeTo(OutputStream output) throws IOException;
+  }
+
   /** Sets an object to the {@code length} bytes of {@code content}, atomically and durably. */
-  void writeObject(String name, long length, InputStream content);
+  void writeObject(String name, long length, Content content);
+
+  default void writeObject(String name, long length, InputStream content) {
+    writeObject(name, length, content::transferTo);
+  }
 
   /** Makes a visible object durable. Its writer may have died within {@link #writeObject}. */
   void syncObject(String name);

@@ -6,9 +6,8 @@ import com.github.davidmoten.aws.lw.client.xml.XmlElement;
 import com.github.davidmoten.aws.lw.client.xml.builder.Xml;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Objects below a prefix of an S3 bucket. */
@@ -25,7 +25,6 @@ final class S3Store implements ObjectStore {
   private static final int MIN_PART_BYTES = 5 << 20;
 
   private static final int MAX_PART_COUNT = 10_000;
-  private static final int COPY_BYTES = 64 << 10;
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Client client;
@@ -35,12 +34,13 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public void writeObject(String name, long length, InputStream content) {
+  public void writeObject(String name, long length, Content content) {
     if (length > MIN_PART_BYTES) {
       uploadParts(name, length, content);
       return;
     }
-    byte[] body = readPart(content, length);
+    byte[] body = new byte[(int) length];
+    copyContent(content, ByteBuffer.wrap(body)::put);
     var _ =
         client.runOperation(
             "write",
@@ -164,13 +164,10 @@ final class S3Store implements ObjectStore {
             "delete", name, () -> client.createRequest(name, HttpMethod.DELETE).responseAsBytes());
   }
 
-  private void uploadParts(String name, long length, InputStream content) {
+  private void uploadParts(String name, long length, Content content) {
     S3Upload upload = new S3Upload(client, name, Math.toIntExact(getPartBytes(length)));
     try {
-      for (long offset = 0; offset < length; offset += COPY_BYTES) {
-        upload.appendBytes(
-            ByteBuffer.wrap(readPart(content, Math.min(COPY_BYTES, length - offset))));
-      }
+      copyContent(content, upload::appendBytes);
       publishUpload(upload.finishUpload());
     } catch (RuntimeException e) {
       // This thread may be interrupted, and the store may be stalled.
@@ -185,11 +182,20 @@ final class S3Store implements ObjectStore {
     return Math.max(MIN_PART_BYTES, Math.ceilDiv(length, MAX_PART_COUNT));
   }
 
-  private static byte[] readPart(InputStream content, long length) {
+  private static void copyContent(Content content, Consumer<ByteBuffer> destination) {
     try {
-      byte[] part = new byte[Math.toIntExact(length)];
-      new DataInputStream(content).readFully(part);
-      return part;
+      content.writeTo(
+          new OutputStream() {
+            @Override
+            public void write(int value) {
+              write(new byte[] {(byte) value}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+              destination.accept(ByteBuffer.wrap(bytes, offset, length));
+            }
+          });
     } catch (IOException e) {
       throw new TrivetException(SqlState.IO_ERROR, "could not read an object's content: " + e, e);
     }

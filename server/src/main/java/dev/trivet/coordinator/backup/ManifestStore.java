@@ -1,14 +1,12 @@
 package dev.trivet.coordinator.backup;
 
 import dev.trivet.catalog.BackupManifest;
-import dev.trivet.catalog.raft.StoredFormat;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.external.ObjectStore;
 import dev.trivet.io.external.StoreLocation;
-import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +56,10 @@ public record ManifestStore(StoreLocation location) {
                 | (commitMicros % 1000),
             UUID.randomUUID().getLeastSignificantBits());
     String name = String.format(Locale.ROOT, "%0" + SEQUENCE_DIGITS + "d-%s", sequence, id);
-    writeObject(getMarkerName(name), name.getBytes(StandardCharsets.UTF_8));
+    byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
+    runOnStore(
+        store ->
+            store.writeObject(getMarkerName(name), bytes.length, output -> output.write(bytes)));
     return name;
   }
 
@@ -69,21 +70,26 @@ public record ManifestStore(StoreLocation location) {
   /** Leaves no manifest in a store that has replaced the one with the marker and the sections. */
   void writeManifest(String backupName, BackupManifest manifest) {
     String name = DIRECTORY + "/" + backupName;
-    byte[] bytes = StoredFormat.encode(manifest);
     runOnStore(
         store -> {
-          if (store.findSize(getMarkerName(backupName)).isPresent()) {
-            store.writeObject(name, bytes.length, new ByteArrayInputStream(bytes));
-            if (store.findSize(getMarkerName(backupName)).isPresent()) {
-              return;
-            }
+          requireMarker(store, backupName);
+          try {
+            new ManifestFile(store, name).writeManifest(manifest);
+            requireMarker(store, backupName);
+          } catch (TrivetException e) {
             store.deleteObject(name);
+            throw e;
           }
-          throw new TrivetException(
-              SqlState.UNDEFINED_FILE,
-              "%s was replaced, unmounted or emptied during the backup: its marker %s is missing"
-                  .formatted(location, getMarkerName(backupName)));
         });
+  }
+
+  private void requireMarker(ObjectStore store, String backupName) {
+    if (store.findSize(getMarkerName(backupName)).isEmpty()) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_FILE,
+          "%s was replaced, unmounted or emptied during the backup: its marker %s is missing"
+              .formatted(location, getMarkerName(backupName)));
+    }
   }
 
   /** Deletes the marker, also on an interrupted thread. Workers then start no further copy. */
@@ -125,11 +131,8 @@ public record ManifestStore(StoreLocation location) {
 
   private BackupManifest readManifest(String backupName) {
     String name = DIRECTORY + "/" + backupName;
-    byte[] bytes =
-        callStore(
-            store -> store.readRange(name, 0, Math.toIntExact(store.findSize(name).orElse(0))));
     try {
-      return StoredFormat.decode(bytes, BackupManifest.class);
+      return callStore(store -> new ManifestFile(store, name).readManifest());
     } catch (TrivetException e) {
       throw new TrivetException(
           e.getSqlState(), "cannot read %s/%s: %s".formatted(location, name, e.getMessage()), e);
@@ -143,10 +146,6 @@ public record ManifestStore(StoreLocation location) {
   private List<String> listNames() {
     return callStore(
         store -> store.listObjects(DIRECTORY, NAME.asMatchPredicate(), Integer.MAX_VALUE));
-  }
-
-  private void writeObject(String name, byte[] bytes) {
-    runOnStore(store -> store.writeObject(name, bytes.length, new ByteArrayInputStream(bytes)));
   }
 
   private void runOnStore(Consumer<ObjectStore> action) {
