@@ -3,6 +3,7 @@ package dev.trivet.node;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.ErrorDetail;
+import dev.trivet.columnar.MultisetHash;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.pipeline.TopThreshold;
 import dev.trivet.export.ExportTarget;
@@ -197,7 +198,8 @@ public final class QueryMessages {
       int task,
       List<DataType> types,
       int[] columnIndexes,
-      LoadTarget target)
+      LoadTarget target,
+      MultisetHash.@Nullable Scheme hashScheme)
       implements Request<LoadedRows> {}
 
   /**
@@ -214,10 +216,10 @@ public final class QueryMessages {
       int maxLaneCount)
       implements Request<ExportedFiles> {}
 
-  /** What writers sent to a load, with the rows' {@link dev.trivet.columnar.MultisetHash}. */
-  public record LoadedRows(WriteSummary summary, long hashSum) {
+  /** What writers sent to a load, with the rows' hashes if it has a label. */
+  public record LoadedRows(WriteSummary summary, MultisetHash.Sums sums) {
     public LoadedRows merge(LoadedRows other) {
-      return new LoadedRows(summary.merge(other.summary), hashSum + other.hashSum);
+      return new LoadedRows(summary.merge(other.summary), sums.add(other.sums));
     }
   }
 

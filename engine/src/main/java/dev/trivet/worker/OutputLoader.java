@@ -13,6 +13,7 @@ import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.node.QueryPriority;
 import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
+import java.util.Optional;
 
 /** Sends a task's stored output to the replicas of a load, on all lanes. */
 final class OutputLoader {
@@ -23,7 +24,7 @@ final class OutputLoader {
   OutputLoader(FragmentService worker, LoadOutput request) {
     this.worker = worker;
     this.request = request;
-    loadedRows = new LoadedRows(WriteSummary.createEmpty(request.target()), 0);
+    loadedRows = new LoadedRows(WriteSummary.createEmpty(request.target()), MultisetHash.Sums.ZERO);
   }
 
   /** Aborting the output's attempt, or ending {@code query}, cancels this. */
@@ -43,17 +44,21 @@ final class OutputLoader {
   private void writeRows(BatchReader reader) {
     LoadWriter writer =
         new LoadWriter(worker.transport, request.target(), worker.sizing.getLoadBufferBytes());
-    MultisetHash hash = new MultisetHash(request.target().layout().getTypes());
+    Optional<MultisetHash> hash =
+        Optional.ofNullable(request.hashScheme())
+            .map(scheme -> new MultisetHash(request.target().layout().getTypes(), scheme));
     try (MemoryReservation memory = worker.memoryPool.createReservation()) {
       for (Batch stored; (stored = reader.read()) != null; ) {
         Batch batch = stored.selectColumns(request.columnIndexes());
         memory.resize(Math.max(memory.getBytes(), writer.getPeakBytes(batch)));
-        hash.addRows(batch);
+        hash.ifPresent(present -> present.addRows(batch));
         writer.accept(batch);
       }
       writer.finish();
     }
-    addLoadedRows(new LoadedRows(writer.getSummary(), hash.getSum()));
+    addLoadedRows(
+        new LoadedRows(
+            writer.getSummary(), hash.map(MultisetHash::getSums).orElse(MultisetHash.Sums.ZERO)));
   }
 
   private synchronized void addLoadedRows(LoadedRows rows) {

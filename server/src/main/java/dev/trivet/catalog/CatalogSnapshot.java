@@ -7,6 +7,7 @@ import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -175,18 +176,55 @@ public final class CatalogSnapshot implements AutoCloseable {
 
   /**
    * Returns running loads, recent loads, and the first load of every committed label, oldest first.
+   * The other old loads of a label have one record for each table, with the first load's id.
    */
   public List<LoadRecord> getLoadRecords() {
+    Map<String, List<LoadRecord>> recentByLabel =
+        state.loadHistory().stream()
+            .filter(load -> load.label() != null && load.state() == LoadRecord.State.COMMITTED)
+            .collect(Collectors.groupingBy(LoadRecord::label));
+    Stream<LoadRecord> remainders =
+        state.labels().entrySet().stream()
+            .flatMap(
+                label ->
+                    streamRemainders(
+                        label.getValue(), recentByLabel.getOrDefault(label.getKey(), List.of())));
+    return Stream.concat(streamKeptRecords(), remainders)
+        .sorted(
+            Comparator.comparingLong(LoadRecord::startMillis).thenComparingLong(LoadRecord::loadId))
+        .toList();
+  }
+
+  private Stream<LoadRecord> streamKeptRecords() {
     return Stream.of(
             state.runningLoads().values().stream(),
             state.loadHistory().stream(),
             state.labels().values().stream().map(CatalogState.LabelCommit::load))
         .flatMap(Function.identity())
         .filter(load -> !load.compaction() && !load.deletion())
-        .distinct()
-        .sorted(
-            Comparator.comparingLong(LoadRecord::startMillis).thenComparingLong(LoadRecord::loadId))
-        .toList();
+        .distinct();
+  }
+
+  /** Returns the rows of {@code label} that neither its first load nor {@code recent} has. */
+  private Stream<LoadRecord> streamRemainders(
+      CatalogState.LabelCommit label, List<LoadRecord> recent) {
+    List<LoadRecord> remainders = new ArrayList<>();
+    for (long tableId : label.tableIds()) {
+      RowChecksum total = label.checksums().get(tableId);
+      long keptCount =
+          Stream.concat(Stream.of(label.load()), recent.stream())
+              .filter(load -> load.tableId() == tableId)
+              .distinct()
+              .mapToLong(LoadRecord::rowCount)
+              .sum();
+      if (total != null && total.rowCount() > keptCount) {
+        state
+            .findRetainedTable(tableId)
+            .map(table -> label.load().withRows(table, total.rowCount() - keptCount))
+            .ifPresent(remainders::add);
+      }
+    }
+    return remainders.stream();
   }
 
   @Override

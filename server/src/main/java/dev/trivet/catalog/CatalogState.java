@@ -119,6 +119,13 @@ public record CatalogState(
       return labelIdsByTable.getOrDefault(tableId, marksRows ? getLabelId() : ObjectIds.NONE);
     }
 
+    /** Returns whether only other users are known to have committed this label. */
+    public boolean belongsToOtherUser(long userId) {
+      return !checksums.isEmpty()
+          && checksums.values().stream()
+              .noneMatch(rows -> rows.userId() == userId || rows.userId() == ObjectIds.NONE);
+    }
+
     LabelCommit withTable(long tableId) {
       return new LabelCommit(
           version,
@@ -133,12 +140,14 @@ public record CatalogState(
      * Returns this label for the restored tables, whose new ids are the values of {@code newIds}.
      */
     LabelCommit mapTables(Map<Long, Long> newIds) {
+      Map<Long, RowChecksum> mappedChecksums = new HashMap<>(mapKeys(checksums, newIds));
+      mappedChecksums.replaceAll((_, checksum) -> checksum.mapUserId(newIds));
       return new LabelCommit(
           0,
           load.withTableId(newIds.getOrDefault(load.tableId(), ObjectIds.NONE)),
           tableIds.stream().filter(newIds::containsKey).map(newIds::get).toList(),
           marksRows,
-          mapKeys(checksums, newIds),
+          mappedChecksums,
           mapKeys(labelIdsByTable, newIds));
     }
 

@@ -24,26 +24,38 @@ public record LabeledRows(
         label,
         tableId,
         tableName,
-        checksum == null ? null : checksum.withSourceHash(checksum.hashSum()));
+        checksum == null ? null : checksum.withSourceHash(checksum.inputHash()));
   }
 
   /** Returns whether later statements can make these rows a repetition, whatever their values. */
   public boolean hasCommittedSource(CatalogState state) {
     LabelCommit owner = state.labels().get(label);
     RowChecksum committed = owner == null ? null : owner.checksums().get(tableId);
-    return committed != null && committed.sourceHash() != committed.hashSum();
+    return committed != null && committed.sourceHash() != committed.inputHash();
   }
 
   /**
-   * Throws if {@code state} has committed the label with other rows in the table, so that skipping
-   * these would lose them. Unless {@code isComplete}, the transaction may still add rows.
+   * Throws if {@code state} has committed the label with other rows in the table, or without the
+   * truncation that precedes these, so that skipping would lose a change. Unless {@code
+   * isComplete}, the transaction may still add rows.
    */
   public void checkRepetition(CatalogState state, boolean isComplete) {
     LabelCommit owner = state.labels().get(label);
-    if (owner == null || checksum == null || checksum.rowCount() == 0) {
+    if (owner == null
+        || checksum == null
+        || (checksum.rowCount() == 0 && !checksum.replacesRows())) {
       return;
     }
     RowChecksum committed = owner.checksums().get(tableId);
+    if (checksum.replacesRows()
+        && committed != null
+        && committed.hasInputHash()
+        && !committed.replacesRows()) {
+      throw new TrivetException(
+          SqlState.DUPLICATE_OBJECT,
+          "load label \"%s\" is already committed by a load that kept the other rows of table \"%s\": replacing them needs another label"
+              .formatted(label, tableName));
+    }
     long rowCount = checksum.rowCount();
     long committedCount =
         committed == null ? inferRowCount(state, owner, rowCount) : committed.rowCount();

@@ -63,6 +63,20 @@ public record LoadRecord(
         newRowCount);
   }
 
+  LoadRecord withRows(Table table, long newRowCount) {
+    return new LoadRecord(
+        loadId,
+        table.id(),
+        table.name(),
+        label,
+        coordinatorId,
+        startMillis,
+        compaction,
+        deletion,
+        state,
+        newRowCount);
+  }
+
   LoadRecord withTableId(long newTableId) {
     return new LoadRecord(
         loadId,

@@ -50,8 +50,12 @@ final class Connection {
     writer.sendBackendKeyData(session.getProcessId(), session.getSecretKey());
     sendReadyForQuery();
     State state = State.READY;
-    while (state != State.CLOSED) {
-      state = handleMessage(state, takeMessage());
+    try {
+      while (state != State.CLOSED) {
+        state = handleMessage(state, takeMessage());
+      }
+    } catch (TrivetException error) {
+      throw session.explainDisconnect(error);
     }
   }
 
@@ -202,7 +206,10 @@ final class Connection {
       session.abortTransaction();
       Optional<TrivetException> termination = session.findTermination();
       if (termination.isPresent()) {
-        throw termination.get();
+        // Any other SQLSTATE would tell the client that its commit was not applied.
+        throw error.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+            ? error
+            : termination.get();
       }
       writer.sendError("ERROR", error);
       writer.flush();

@@ -1,6 +1,7 @@
 package dev.trivet.session;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.MultisetHash;
 import dev.trivet.coordinator.query.ResultLoad;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
@@ -32,6 +33,7 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   private Load load;
   private LoadWriter writer;
   private boolean hasWorkerWrite;
+  private MultisetHash.@Nullable Scheme hashScheme;
   private @Nullable LoadedRows workerRows;
   private @Nullable FutureTask<WriteSummary> earlySeal;
 
@@ -67,6 +69,16 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
       hasWorkerWrite = false;
       workerRows = null;
     }
+  }
+
+  /** Sets how the workers hash the rows of the current statement. */
+  public void setHashScheme(MultisetHash.@Nullable Scheme scheme) {
+    hashScheme = scheme;
+  }
+
+  @Override
+  public MultisetHash.@Nullable Scheme getHashScheme() {
+    return hashScheme;
   }
 
   @Override

@@ -51,6 +51,9 @@ public final class Session implements AutoCloseable {
 
   private boolean hasExecuted;
 
+  /** Whether a COMMIT has completed in the request that the client still waits for. */
+  private boolean hasCommittedInRequest;
+
   /** The record of an executed statement whose outcome is that of the commit at the next Sync. */
   private @Nullable QueryRecord uncommittedRecord;
 
@@ -245,8 +248,22 @@ public final class Session implements AutoCloseable {
     return cancellation.findTermination();
   }
 
+  /**
+   * Returns the error to send for {@code fatal}, which ends the connection. A driver raises it for
+   * the whole request, so after a COMMIT it must not say that nothing was applied.
+   */
+  public TrivetException explainDisconnect(TrivetException fatal) {
+    return hasCommittedInRequest && fatal.getSqlState() == SqlState.ADMIN_SHUTDOWN
+        ? new TrivetException(
+            SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+            fatal.getMessage() + ", after a COMMIT of this request has completed",
+            fatal)
+        : fatal;
+  }
+
   /** Records that the session waits for its client's next request. */
   public void markIdle() {
+    hasCommittedInRequest = false;
     state.activity().recordIdleState(state);
   }
 
@@ -298,6 +315,7 @@ public final class Session implements AutoCloseable {
         // A revocation cancels the statement, and its error names the cause.
         state.checkLocalAccess();
       }
+      state.labelGuard().checkLabelUsers(error);
       throw error;
     } finally {
       usedTime = usedTime.plusNanos(System.nanoTime() - startNanos);
@@ -381,6 +399,7 @@ public final class Session implements AutoCloseable {
       state.objects().endPortalRuns(outcome.get() == null);
     }
     Completion completion = Objects.requireNonNull(outcome.get());
+    hasCommittedInRequest |= "COMMIT".equals(completion.tag());
     record.setTag(Objects.requireNonNullElse(completion.tag(), Result.SELECT));
     if (completion.awaitsCommit()) {
       uncommittedRecord = record;

@@ -28,7 +28,7 @@ public record SessionState(
     SessionMemory memory = new SessionMemory(manager.getMemoryPool());
     NamedObjects objects = new NamedObjects(memory);
     LoadLabelGuard labelGuard =
-        new LoadLabelGuard(settings, client, manager.getServices().catalog());
+        new LoadLabelGuard(settings, client, manager.getServices().catalog(), login.userId());
     TemporarySchema temporarySchema =
         new TemporarySchema(manager.getServices().transactions().getTemporarySchemas());
     TransactionState transaction =

@@ -4,8 +4,11 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hardwood.HardwoodContext;
+import dev.trivet.catalog.ColumnIds;
 import dev.trivet.catalog.RowChecksum;
+import dev.trivet.columnar.MultisetHash;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.LoadDescription;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -13,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,7 +58,9 @@ class ParquetBitFlipTest {
         new LoadRequest("", "", List.of(file), "label", false, FileOptions.DEFAULT, 1);
     InputFiles files = InputFiles.open(request, LoadListener.NONE, context);
     List<ColumnLayout> columns = files.inferColumns();
+    MultisetHash.Scheme scheme =
+        new MultisetHash.Scheme(ColumnIds.INITIAL.listIds(columns.size()), Set.of(), false);
     return SplitReader.computeChecksum(
-        files.createSplits(columns), columns.stream().map(ColumnLayout::type).toList(), request);
+        files.createSplits(columns), new LoadDescription(columns, Map.of(), scheme), request);
   }
 }

@@ -147,7 +147,11 @@ final class LoadCommand implements Runnable {
         .getOut()
         .println(
             result.alreadyCommitted()
-                ? "Label \"" + label + "\" is already committed; nothing was loaded again."
+                ? "%s is already committed; nothing was loaded again."
+                    .formatted(
+                        label == null
+                            ? "The label in trivet.load_label"
+                            : "Label \"" + label + "\"")
                 : "Loaded %,d rows from %,d files into %s in %.1f s."
                     .formatted(
                         result.rowCount(),

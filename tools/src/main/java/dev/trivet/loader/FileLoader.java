@@ -5,8 +5,8 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.DefaultFiller;
 import dev.trivet.loader.DataFile.Split;
+import dev.trivet.session.LoadDescription;
 import dev.trivet.session.LoadTicket;
-import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -44,15 +44,14 @@ public final class FileLoader {
           listener.reportNotice(session.createTable(files.readUnchanged(files::inferColumns)));
         }
         Optional<LoadTicket> ticket = session.beginLoad();
+        LoadDescription description = session.describeTable();
         if (ticket.isEmpty()) {
-          TableLayout layout = session.describeTable();
           session.recordChecksum(
               readFiles(
                   files,
-                  layout.columns(),
-                  Set.of(),
+                  description.columns(),
                   listener,
-                  splits -> SplitReader.computeChecksum(splits, layout.getTypes(), request)));
+                  splits -> SplitReader.computeChecksum(splits, description, request)));
           boolean _ = session.commitLoad();
           return new LoadResult(0, files.getFileCount(), true);
         }
@@ -64,9 +63,12 @@ public final class FileLoader {
             readFiles(
                 files,
                 columns,
-                defaultIndexes,
                 listener,
-                splits -> SplitWriter.writeAll(ticket.get(), splits, request));
+                splits -> {
+                  reportAbsentColumns(splits, columns, defaultIndexes, listener);
+                  return SplitWriter.writeAll(
+                      ticket.get(), description.hashScheme(), splits, request);
+                });
         if (request.replaceRows() && !isNewTable) {
           checkReplacement(request, rows.summary().getRowCount());
         }
@@ -107,14 +109,12 @@ public final class FileLoader {
   private static <T> T readFiles(
       InputFiles files,
       List<ColumnLayout> columns,
-      Set<Integer> defaultIndexes,
       LoadListener listener,
       Function<List<Split>, T> reading) {
     T result =
         files.readUnchanged(
             () -> {
               List<Split> splits = files.createSplits(columns);
-              reportAbsentColumns(splits, columns, defaultIndexes, listener);
               listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
               return reading.apply(splits);
             });

@@ -7,9 +7,9 @@ import dev.trivet.catalog.RowChecksum;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.message.Serialization;
+import dev.trivet.session.LoadDescription;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.sql.Identifiers;
-import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import dev.trivet.storage.write.WriteSummary;
 import java.sql.Connection;
@@ -26,7 +26,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
 /** The SQL side of a load: one transaction, which rolls back unless {@link #commitLoad} returns. */
@@ -44,6 +43,9 @@ final class LoadSession implements AutoCloseable {
 
   /** In SQL syntax, with each part in quotes. */
   private final String tableName;
+
+  /** From the request, or else from the settings of the session. Empty for none. */
+  private String label = "";
 
   LoadSession(LoadRequest request) throws SQLException {
     this(request, CoordinatorWatchdog.DEFAULT_TIMEOUT);
@@ -87,30 +89,33 @@ final class LoadSession implements AutoCloseable {
     return sql;
   }
 
-  /** Returns nothing if the request's label is already committed. */
+  /** Returns nothing if the label is already committed. */
   Optional<LoadTicket> beginLoad() throws SQLException {
-
     if (request.label() != null) {
       checkUndecodedLabel(request.label());
-      String label = connection.unwrap(PGConnection.class).escapeLiteral(request.label());
-      executeSql("SET LOCAL trivet.load_label = '" + label + "'");
+      String literal = connection.unwrap(PGConnection.class).escapeLiteral(request.label());
+      executeSql("SET LOCAL trivet.load_label = '" + literal + "'");
     }
-    if (request.replaceRows() && !isLabelCommitted(request.label())) {
+    label = selectString("SELECT current_setting(?)", "trivet.load_label").orElseThrow();
+    if (request.replaceRows() && !isLabelCommitted(label)) {
       executeSql("TRUNCATE " + tableName);
     }
     return selectString("CALL trivet.begin_load(?)", tableName)
         .map(text -> decodeRecord(text, LoadTicket.class));
   }
 
-  TableLayout describeTable() throws SQLException {
+  LoadDescription describeTable() throws SQLException {
     return decodeRecord(
-        selectString("CALL trivet.describe_table(?)", tableName).orElseThrow(), TableLayout.class);
+        selectString("CALL trivet.describe_table(?)", tableName).orElseThrow(),
+        LoadDescription.class);
   }
 
-  /** Throws, now or at the commit, if the request's label is committed with other rows. */
+  /** Throws, now or at the commit, if the label is committed with other rows. */
   void recordChecksum(RowChecksum checksum) throws SQLException {
-    if (request.label() != null) {
-      callProcedure("record_checksum", checksum);
+    if (!label.isEmpty()) {
+      // A skipped load has omitted its TRUNCATE.
+      callProcedure(
+          "record_checksum", request.replaceRows() ? checksum.withReplacement() : checksum);
     }
   }
 
@@ -153,8 +158,7 @@ final class LoadSession implements AutoCloseable {
           SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
           "the outcome of the commit is unknown (%s): see system.loads%s"
               .formatted(
-                  error.getMessage(),
-                  request.label() == null ? "" : ", or load again with the same label"),
+                  error.getMessage(), label.isEmpty() ? "" : ", or load again with the same label"),
           error);
     }
   }
@@ -183,8 +187,8 @@ final class LoadSession implements AutoCloseable {
     }
   }
 
-  private boolean isLabelCommitted(@Nullable String label) throws SQLException {
-    return label != null
+  private boolean isLabelCommitted(String label) throws SQLException {
+    return !label.isEmpty()
         && selectString(
                 "SELECT label FROM system.loads WHERE label = ? AND state = 'committed'", label)
             .isPresent();

@@ -11,6 +11,8 @@ import dev.trivet.copy.DefaultFiller;
 import dev.trivet.io.Futures;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.plan.Expression;
+import dev.trivet.session.LoadDescription;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -22,6 +24,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the splits of a load once, on as many threads as the heap holds. */
 final class SplitReader implements AutoCloseable {
@@ -29,15 +32,21 @@ final class SplitReader implements AutoCloseable {
   private final List<DataType> types;
   private final long threadBytes;
   private final int threadCount;
-  private final boolean needsChecksum;
+  private final MultisetHash.@Nullable Scheme hashScheme;
   private final LongAdder rowCount = new LongAdder();
-  private final LongAdder hashSum = new LongAdder();
+  private final LongAdder rowHash = new LongAdder();
+  private final LongAdder inputHash = new LongAdder();
 
   /** Reserves the heap of the threads, each of which needs {@code sinkBytes} beside its reader. */
-  SplitReader(List<Split> splits, List<DataType> types, LoadRequest request, long sinkBytes) {
+  SplitReader(
+      List<Split> splits,
+      List<DataType> types,
+      MultisetHash.@Nullable Scheme hashScheme,
+      LoadRequest request,
+      long sinkBytes) {
     this.splits = new ConcurrentLinkedQueue<>(splits);
     this.types = types;
-    needsChecksum = request.label() != null;
+    this.hashScheme = hashScheme;
     threadBytes = sinkBytes + splits.stream().mapToLong(Split::readerBytes).reduce(1, Math::max);
     threadCount =
         WriterBudget.PROCESS.reserveThreads(
@@ -46,12 +55,14 @@ final class SplitReader implements AutoCloseable {
 
   /** Returns the checksum of a labeled load without writing its rows. */
   static RowChecksum computeChecksum(
-      List<Split> splits, List<DataType> types, LoadRequest request) {
-    try (SplitReader reader = new SplitReader(splits, types, request, 0)) {
+      List<Split> splits, LoadDescription description, LoadRequest request) {
+    List<DataType> types = description.columns().stream().map(ColumnLayout::type).toList();
+    try (SplitReader reader =
+        new SplitReader(splits, types, description.hashScheme(), request, 0)) {
       var _ =
           reader.runThreads(
               () -> {
-                reader.drainSplits(Map.of(), _ -> {});
+                reader.drainSplits(description.defaults(), _ -> {});
                 return true;
               });
       return reader.getChecksum();
@@ -64,7 +75,10 @@ final class SplitReader implements AutoCloseable {
 
   /** Returns the checksum of the rows that were read. Without a label, it has only their count. */
   RowChecksum getChecksum() {
-    return new RowChecksum(rowCount.sum(), hashSum.sum());
+    return RowChecksum.create(
+        rowCount.sum(),
+        new MultisetHash.Sums(rowHash.sum(), inputHash.sum()),
+        hashScheme != null && hashScheme.isLegacy());
   }
 
   /** Runs {@code task} on each thread. The first failure stops the other threads. */
@@ -81,14 +95,24 @@ final class SplitReader implements AutoCloseable {
     }
   }
 
-  /**
-   * Gives {@code sink} the batches of queued splits until none is left. The checksum omits {@code
-   * defaults}, because a retry may get other values.
-   */
+  /** Gives {@code sink} the batches of queued splits until none is left. */
   void drainSplits(Map<Integer, Expression> defaults, Consumer<Batch> sink) {
     for (Split split; (split = splits.poll()) != null; ) {
+      MultisetHash hash =
+          hashScheme == null
+              ? null
+              : new MultisetHash(types, hashScheme.withAbsentIndexes(split.absentColumns()));
       readSplit(
-          split, DefaultFiller.wrapSink(types, defaults, split.absentColumns()::contains, sink));
+          split,
+          DefaultFiller.wrapSink(
+              types,
+              defaults,
+              split.absentColumns()::contains,
+              hash == null ? sink : ((Consumer<Batch>) hash::addRows).andThen(sink)));
+      if (hash != null) {
+        rowHash.add(hash.getSums().rowHash());
+        inputHash.add(hash.getSums().inputHash());
+      }
     }
   }
 
@@ -98,14 +122,10 @@ final class SplitReader implements AutoCloseable {
   }
 
   private void readSplit(Split split, Consumer<Batch> sink) {
-    MultisetHash hash = new MultisetHash(types);
     try (BatchReader reader = InputFiles.readFile(split.file(), split.opener())) {
       for (Batch batch; (batch = InputFiles.readFile(split.file(), reader::read)) != null; ) {
         Futures.checkInterrupted();
         rowCount.add(batch.rowCount());
-        if (needsChecksum) {
-          hash.addRows(batch);
-        }
         sink.accept(batch);
       }
     } catch (OutOfMemoryError error) {
@@ -115,6 +135,5 @@ final class SplitReader implements AutoCloseable {
               .formatted(split.file(), Runtime.getRuntime().maxMemory() >> 20),
           error);
     }
-    hashSum.add(hash.getSum());
   }
 }

@@ -1,6 +1,7 @@
 package dev.trivet.loader;
 
 import dev.trivet.catalog.RowChecksum;
+import dev.trivet.columnar.MultisetHash;
 import dev.trivet.io.network.Transport;
 import dev.trivet.io.network.TransportConfig;
 import dev.trivet.loader.DataFile.Split;
@@ -10,6 +11,7 @@ import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the splits of a load straight to the workers. */
 final class SplitWriter {
@@ -20,12 +22,17 @@ final class SplitWriter {
 
   private SplitWriter() {}
 
-  static WrittenRows writeAll(LoadTicket ticket, List<Split> splits, LoadRequest request) {
+  static WrittenRows writeAll(
+      LoadTicket ticket,
+      MultisetHash.@Nullable Scheme hashScheme,
+      List<Split> splits,
+      LoadRequest request) {
     LoadTarget target = ticket.target();
     try (SplitReader reader =
             new SplitReader(
                 splits,
                 target.layout().getTypes(),
+                hashScheme,
                 request,
                 LoadWriter.estimateClientBytes(target));
         Transport transport =

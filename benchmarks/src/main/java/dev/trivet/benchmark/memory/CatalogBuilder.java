@@ -14,6 +14,7 @@ import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.MultisetHash;
 import dev.trivet.columnar.Vector;
 import dev.trivet.io.message.Serialization;
 import dev.trivet.storage.statistics.ColumnStatistics;
@@ -125,7 +126,9 @@ public final class CatalogBuilder {
     Table table = Objects.requireNonNull(state.tables().get(tableName));
     int labelCount = state.labels().size();
     String label = tableName + "/" + Retention.toInstant(nowMicros);
-    RowChecksum checksum = new RowChecksum(statistics.rowCount(), labelCount);
+    RowChecksum checksum =
+        RowChecksum.create(
+            statistics.rowCount(), new MultisetHash.Sums(labelCount, -labelCount), false);
     commitChanges(
         new Change.VerifyLabel(new LabeledRows(label, table.id(), tableName, checksum), false),
         createLoad(table.id(), tableName, label, statistics));
@@ -157,7 +160,7 @@ public final class CatalogBuilder {
     return collector.build();
   }
 
-  private Change createLoad(
+  Change createLoad(
       long tableId, String tableName, @Nullable String label, TableStatistics statistics) {
     StoredLoad load = createStoredLoad(statistics.rowCount());
     LoadRecord record =

@@ -149,7 +149,7 @@ final class AttemptRunner {
     if (target instanceof ResultLoad load
         && hasAllRows
         && rowCount >= MIN_PARALLEL_LOAD_BATCH_ROW_COUNT * batchCount) {
-      load.completeWrite(loadResult(output, plan.resultColumns(), load.beginWrite()));
+      load.completeWrite(loadResult(output, plan.resultColumns(), load));
     } else if (target instanceof ResultExport export
         && hasAllRows
         && plan.resultOrder().isEmpty()
@@ -197,8 +197,8 @@ final class AttemptRunner {
     return ExportedFiles.mergeAll(Futures.awaitAll(calls));
   }
 
-  private LoadedRows loadResult(
-      StoredOutput output, List<Column> resultColumns, LoadTarget target) {
+  private LoadedRows loadResult(StoredOutput output, List<Column> resultColumns, ResultLoad load) {
+    LoadTarget target = load.beginWrite();
     List<Column> columns = request.fragment().root().outputs();
     List<CompletableFuture<LoadedRows>> calls = new ArrayList<>();
     for (int task = 0; task < output.nodeIds().size(); task++) {
@@ -210,7 +210,8 @@ final class AttemptRunner {
               task,
               Column.getTypes(columns),
               Column.findIndexes(resultColumns, columns),
-              target);
+              target,
+              load.getHashScheme());
       calls.add(
           runner
               .transport

@@ -9,19 +9,30 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The rows that a transaction has written or skipped under labels, by label and table. */
 public final class LabeledLoads {
   private record Key(String label, long tableId) {}
 
   private final Map<Key, LabeledRows> totals = new LinkedHashMap<>();
+  private final Set<Long> truncatedTableIds = new HashSet<>();
+
+  /** Records that the later loads of the table replace its rows. */
+  public void recordTruncation(long tableId) {
+    truncatedTableIds.add(tableId);
+  }
 
   /** Adds the rows of one statement, and returns the total of their label and table. */
   public LabeledRows addRows(String label, Table table, RowChecksum checksum) {
-    LabeledRows total = addTable(label, table).addRows(checksum);
+    LabeledRows total =
+        addTable(label, table)
+            .addRows(
+                truncatedTableIds.contains(table.id()) ? checksum.withReplacement() : checksum);
     totals.put(new Key(label, table.id()), total);
     return total;
   }

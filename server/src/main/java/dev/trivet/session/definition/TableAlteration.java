@@ -261,6 +261,9 @@ public final class TableAlteration {
                       .forEach(this::applyChange));
     }
     stageChange(new Change.DropColumn(tableId, index));
+    TableConstraints constraints = getTable().getConstraints();
+    setConstraints(
+        constraints.withColumnIds(constraints.columnIds().dropColumn(index, names.size())));
     sources.remove(index);
     findReaders(table).forEach(view -> replaceView(view.withoutColumn(tableId, index)));
     if (table.layout().keyIndexes().contains(index)) {

@@ -21,9 +21,10 @@ public record TruncateHandler(Statement.Truncate truncate) implements Definition
   @Override
   public void stageChanges(DefinitionContext context, Transaction transaction) {
     truncate.tables().forEach(context.getResolver()::checkSchemaExists);
-    truncate
-        .tables()
-        .forEach(
-            name -> transaction.truncateTable(context.resolveTable(name, Privilege.TRUNCATE).id()));
+    for (QualifiedName name : truncate.tables()) {
+      long tableId = context.resolveTable(name, Privilege.TRUNCATE).id();
+      transaction.truncateTable(tableId);
+      transaction.getLabeledLoads().recordTruncation(tableId);
+    }
   }
 }

@@ -182,6 +182,11 @@ public final class QueryRecord {
     id = newId;
   }
 
+  /** Adds the table's name to the text of a load whose statement lacks it. */
+  public void setTarget(String tableName) {
+    text = truncateText("/* table %s */ %s".formatted(tableName, text));
+  }
+
   public void setTag(@Nullable String newTag) {
     tag = newTag;
   }

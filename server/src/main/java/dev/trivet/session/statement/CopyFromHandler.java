@@ -3,6 +3,7 @@ package dev.trivet.session.statement;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.MultisetHash;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.CopyFormat;
 import dev.trivet.copy.DefaultFiller;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** COPY FROM STDIN. */
 record CopyFromHandler(Statement.CopyFrom copy) implements StatementHandler {
@@ -52,8 +54,14 @@ record CopyFromHandler(Statement.CopyFrom copy) implements StatementHandler {
             type -> format.createParser(new TextFormat(type, zone)));
     UnaryOperator<Consumer<Batch>> fillDefaults =
         sink -> DefaultFiller.wrapSink(table.layout().getTypes(), defaults, isAbsent, sink);
+    List<Integer> absentIndexes =
+        IntStream.range(0, fieldIndexes.length).filter(isAbsent).boxed().toList();
+    Optional<MultisetHash.Scheme> scheme =
+        LoadCommands.findHashScheme(context, table)
+            .map(found -> found.withAbsentIndexes(absentIndexes));
     return loads.finishLoad(
-        "COPY " + loads.loadRows(load, table, rows, fillDefaults, UnaryOperator.identity()));
+        "COPY "
+            + loads.loadRows(load, table, rows, scheme, fillDefaults, UnaryOperator.identity()));
   }
 
   private static int[] findFieldIndexes(Table table, List<String> fieldNames) {

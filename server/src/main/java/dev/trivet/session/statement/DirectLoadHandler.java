@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 record DirectLoadHandler(Statement.Call call, DirectLoads loads) implements StatementHandler {
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
-    return loads.callProcedure(call, context);
+    return loads.callProcedure(call, context, record);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.trivet.session.statement;
 
+import dev.trivet.catalog.ColumnIds;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.catalog.Table;
@@ -13,16 +14,17 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.DefaultFiller;
 import dev.trivet.io.message.Serialization;
 import dev.trivet.plan.Expression;
+import dev.trivet.session.LoadDescription;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionState;
 import dev.trivet.session.StatementContext;
+import dev.trivet.session.monitoring.QueryRecord;
 import dev.trivet.session.result.Result;
 import dev.trivet.session.result.ResultColumn;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.statistics.TableStatistics;
-import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.Base64;
@@ -36,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * transaction block. {@code trivet.begin_load(table)} returns a {@link LoadTicket}, or no row if
  * the load label is already committed. {@code trivet.finish_load(summary)} takes the writers'
  * {@link WriteSummary}. {@code trivet.record_checksum(checksum)} takes the {@link RowChecksum} of a
- * labeled load, also of a skipped one, for which {@code trivet.describe_table(table)} returns the
- * table's layout. All records travel as Base64.
+ * labeled load, also of a skipped one, for which {@code trivet.describe_table(table)} returns a
+ * {@link LoadDescription}. All records travel as Base64.
  */
 final class DirectLoads {
   private static final String BEGIN_LOAD = "trivet.begin_load";
@@ -64,7 +66,7 @@ final class DirectLoads {
     };
   }
 
-  Result callProcedure(Statement.Call call, StatementContext context) {
+  Result callProcedure(Statement.Call call, StatementContext context, QueryRecord record) {
     Bytes argument = bindArgument(call, context);
     String name = call.procedure().toString();
     if (argument == null) {
@@ -82,13 +84,16 @@ final class DirectLoads {
               List.of(
                   List.of(encodeRecord(describeInput(resolveTable(argument, context), context)))));
       case RECORD_CHECKSUM -> recordChecksum(argument.data(), transaction, context.getSession());
-      default -> finishLoad(argument.data(), transaction);
+      default -> finishLoad(argument.data(), transaction, context, record);
     };
   }
 
-  private static TableLayout describeInput(Table table, StatementContext context) {
-    return DefaultFiller.relaxLayout(
-        table.layout(), context.createBinder().bindDefaults(table, _ -> true).keySet());
+  private static LoadDescription describeInput(Table table, StatementContext context) {
+    Map<Integer, Expression> defaults = context.createBinder().bindDefaults(table, _ -> true);
+    return new LoadDescription(
+        DefaultFiller.relaxLayout(table.layout(), defaults.keySet()).columns(),
+        defaults,
+        LoadCommands.findHashScheme(context, table).orElse(null));
   }
 
   private static Table resolveTable(Bytes tableName, StatementContext context) {
@@ -128,19 +133,44 @@ final class DirectLoads {
       throw createOrderError(RECORD_CHECKSUM);
     }
     RowChecksum checksum = decodeRecord(encoded, RowChecksum.class, "checksum");
+    // The loader of an earlier release hashes by column index, not by column id.
+    if (!checksum.hasInputHash()
+        && !open.table().getConstraints().columnIds().equals(ColumnIds.INITIAL)
+        && !RowChecksum.selectScheme(transaction.getCommittedState(), open.label(), open.table())
+            .isLegacy()) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "table \"%s\" has a dropped column, so a labeled load needs the trivet load of this release"
+              .formatted(open.table().name()));
+    }
     LoadCommands.recordRows(session, open.label(), open.table(), checksum);
     return Result.ofTag("CALL");
   }
 
-  private Result finishLoad(byte[] encodedSummary, Transaction transaction) {
+  private Result finishLoad(
+      byte[] encodedSummary,
+      Transaction transaction,
+      StatementContext context,
+      QueryRecord record) {
     if (open == null || open.load() == null || !open.transaction().equals(transaction)) {
       throw createOrderError(FINISH_LOAD);
     }
     Load load = open.load();
+    record.setTarget(
+        context
+                .getSnapshot()
+                .getState()
+                .database()
+                .findSchema(open.table().getSchemaId())
+                .map(schema -> schema.name() + ".")
+                .orElse("")
+            + open.table().name());
+    record.publish();
     open = new DirectLoad(transaction, open.label(), open.table(), null);
     WriteSummary summary = decodeRecord(encodedSummary, WriteSummary.class, "summary");
     checkStatistics(summary.statistics());
     load.finish(summary);
+    record.setRowCount(summary.getRowCount());
     return Result.ofTag("CALL");
   }
 

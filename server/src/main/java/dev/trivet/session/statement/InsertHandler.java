@@ -34,7 +34,9 @@ record InsertHandler(Statement.Insert insert, String sql) implements StatementHa
                 ? checksum.withSourceHash(SourceHash.computeHash(sql, bound.query(), context))
                 : checksum;
     String tag =
-        "INSERT 0 " + loads.loadQuery(transaction, bound.table(), bound.query(), addSource);
+        "INSERT 0 "
+            + loads.loadQuery(
+                transaction, bound.table(), bound.query(), bound.absentIndexes(), addSource);
     return hasOnlyLiterals() ? Result.ofTag(tag) : loads.finishLoad(tag);
   }
 

@@ -1,12 +1,15 @@
 package dev.trivet.session.statement;
 
+import dev.trivet.catalog.LabeledRows;
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.MultisetHash;
 import dev.trivet.coordinator.transaction.LabeledLoads;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.session.OpenLoad;
 import dev.trivet.session.SessionState;
@@ -16,6 +19,7 @@ import dev.trivet.session.result.Result;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.storage.table.TableLayout;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -27,7 +31,9 @@ record LoadCommands(StatementContext context, QueryRecord record) {
   /** Begins a load, unless the session's load label is already committed. */
   static Optional<Load> beginLoad(StatementContext context, Transaction transaction, Table table) {
     String label = context.getLoadLabel(table);
-    context.getSession().labelGuard().checkTable(label, table.name());
+    if (!label.isEmpty()) {
+      context.getSession().labelGuard().beginLoad(label, table.getKey());
+    }
     if (!label.isEmpty() && transaction.skipLoadIfCommitted(label, table, context.getSnapshot())) {
       context.getSession().labelGuard().reportSkippedLoad(label);
       return Optional.empty();
@@ -43,11 +49,20 @@ record LoadCommands(StatementContext context, QueryRecord record) {
         .addStagedBytes(STAGED_BYTES_PER_COLUMN * layout.columns().size());
   }
 
+  /** Returns nothing if a load of {@code table} has no label. */
+  static Optional<MultisetHash.Scheme> findHashScheme(StatementContext context, Table table) {
+    return Optional.of(context.getLoadLabel(table))
+        .filter(label -> !label.isEmpty())
+        .map(label -> RowChecksum.selectScheme(context.getSnapshot().getState(), label, table));
+  }
+
   /** Adds written or skipped rows to the checksum that the commit stores or verifies. */
   static void recordRows(SessionState session, String label, Table table, RowChecksum checksum) {
     if (!label.isEmpty()) {
       LabeledLoads loads = session.transaction().getTransaction().getLabeledLoads();
-      session.labelGuard().checkRepetition(loads.addRows(label, table, checksum), false);
+      LabeledRows total =
+          loads.addRows(label, table, checksum.withUserId(session.login().userId()));
+      session.labelGuard().checkRepetition(total, false);
     }
   }
 
@@ -72,46 +87,76 @@ record LoadCommands(StatementContext context, QueryRecord record) {
       Table table,
       BoundQuery query,
       UnaryOperator<RowChecksum> addSource) {
+    return loadQuery(transaction, table, query, Set.of(), addSource);
+  }
+
+  /** {@code query} returns the defaults of the columns {@code absentIndexes}. */
+  long loadQuery(
+      Transaction transaction,
+      Table table,
+      BoundQuery query,
+      Set<Integer> absentIndexes,
+      UnaryOperator<RowChecksum> addSource) {
     Optional<OpenLoad> load = openLoad(transaction, table);
+    // The legacy hash of a query covers its defaults.
+    Optional<MultisetHash.Scheme> scheme =
+        findHashScheme(context, table)
+            .map(found -> found.isLegacy() ? found : found.withAbsentIndexes(absentIndexes));
+    load.ifPresent(open -> open.setHashScheme(scheme.orElse(null)));
     try (BatchReader rows = new QueryCommands(context, record).runQuery(query, load.orElse(null))) {
-      return loadRows(load, table, rows, UnaryOperator.identity(), addSource);
+      return loadRows(load, table, rows, scheme, UnaryOperator.identity(), addSource);
     }
   }
 
   /**
-   * Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. The
-   * checksum omits what {@code fillDefaults} adds, because a retry may get other values.
+   * Returns the count of rows written. Without a {@code load}, they must repeat an earlier one. If
+   * this throws, the rollback of the transaction aborts the load.
    */
   long loadRows(
       Optional<OpenLoad> load,
       Table table,
       BatchReader rows,
+      Optional<MultisetHash.Scheme> scheme,
       UnaryOperator<Consumer<Batch>> fillDefaults,
       UnaryOperator<RowChecksum> addSource) {
-    RowChecksum checksum =
-        load.map(open -> writeRows(open, table, rows, fillDefaults))
-            .orElseGet(() -> RowChecksum.computeChecksum(table, rows, _ -> {}));
-    SessionState session = context.getSession();
-    recordRows(session, context.getLoadLabel(table), table, addSource.apply(checksum));
-    record.setRowCount(load.isPresent() ? checksum.rowCount() : 0);
+    record.setRowCount(0);
+    LoadedRows sent = load.map(OpenLoad::getWorkerRows).orElse(null);
+    Optional<MultisetHash> hash =
+        scheme.map(present -> new MultisetHash(table.layout().getTypes(), present));
+    long rowCount =
+        sent == null ? readRows(rows, fillDefaults, hash, load) : sent.summary().getRowCount();
+    if (hash.isPresent()) {
+      RowChecksum checksum =
+          RowChecksum.create(
+              rowCount,
+              sent == null ? hash.get().getSums() : sent.sums(),
+              scheme.orElseThrow().isLegacy());
+      recordRows(
+          context.getSession(), context.getLoadLabel(table), table, addSource.apply(checksum));
+    }
+    record.setRowCount(load.isPresent() ? rowCount : 0);
     return record.getRowCount();
   }
 
-  /** If this throws, the rollback of the transaction aborts the load. */
-  private RowChecksum writeRows(
-      OpenLoad load, Table table, BatchReader rows, UnaryOperator<Consumer<Batch>> fillDefaults) {
-    record.setRowCount(0);
-    LoadedRows sent = load.getWorkerRows();
-    Consumer<Batch> sink = fillDefaults.apply(load::writeRows);
-    return sent != null
-        ? new RowChecksum(sent.summary().getRowCount(), sent.hashSum())
-        : RowChecksum.computeChecksum(
-            table,
-            rows,
+  private long readRows(
+      BatchReader rows,
+      UnaryOperator<Consumer<Batch>> fillDefaults,
+      Optional<MultisetHash> hash,
+      Optional<OpenLoad> load) {
+    Consumer<Batch> sink =
+        fillDefaults.apply(
             batch -> {
-              sink.accept(batch);
-              record.setRowCount(record.getRowCount() + batch.rowCount());
+              hash.ifPresent(present -> present.addRows(batch));
+              load.ifPresent(open -> open.writeRows(batch));
             });
+    long rowCount = 0;
+    for (Batch batch; (batch = rows.read()) != null; ) {
+      TimeSlice.checkpoint();
+      sink.accept(batch);
+      rowCount += batch.rowCount();
+      record.setRowCount(load.isPresent() ? rowCount : 0);
+    }
+    return rowCount;
   }
 
   /** Finishes the open load, so that the statement itself reports a failure to store its rows. */

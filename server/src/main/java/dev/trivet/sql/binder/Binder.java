@@ -155,10 +155,12 @@ public final class Binder {
   public BoundInsert bindInsert(Statement.Insert insert) {
     Table table = context.getResolver().getWritableTable(insert.table());
     context.getRelationUses().add(new RelationUse(table, Privilege.INSERT, null, 0));
-    Relation rows = new InsertBinder(context, table, insert).bindRows();
+    InsertBinder binder = new InsertBinder(context, table, insert);
+    Relation rows = binder.bindRows();
     return new BoundInsert(
         table,
-        createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindInsert(insert).query()));
+        createBoundQuery(finishPlan(rows), rows, guarded -> guarded.bindInsert(insert).query()),
+        binder.getAbsentIndexes());
   }
 
   /** See {@link RowChangeBinder#bindChange} and {@link MergeBinder#bindActions}. */

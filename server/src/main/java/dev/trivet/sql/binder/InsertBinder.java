@@ -8,12 +8,15 @@ import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.QueryBody;
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Binds the rows of an INSERT to the columns of its table. */
 final class InsertBinder {
@@ -21,6 +24,7 @@ final class InsertBinder {
   private final Table table;
   private final Statement.Insert insert;
   private final DefaultBinder defaults;
+  private final Set<Integer> absentIndexes = new HashSet<>();
 
   InsertBinder(BindContext context, Table table, Statement.Insert insert) {
     this.context = context;
@@ -38,6 +42,9 @@ final class InsertBinder {
     List<Expression> values = new ArrayList<>();
     Set<Integer> assigned = Set.copyOf(targets.subList(0, source.columns().size()));
     for (int index = 0; index < layouts.size(); index++) {
+      if (!assigned.contains(index)) {
+        absentIndexes.add(index);
+      }
       values.add(
           assigned.contains(index)
               ? Constant.ofNull(layouts.get(index).type())
@@ -56,6 +63,11 @@ final class InsertBinder {
     return Relation.of(builder.getPlan(), columns, table.getColumnNames());
   }
 
+  /** Returns the columns that {@link #bindRows} has given their default in every row. */
+  Set<Integer> getAbsentIndexes() {
+    return Set.copyOf(absentIndexes);
+  }
+
   private Relation bindSource(List<Integer> targets) {
     Query query = insert.query();
     if (!(query.body() instanceof QueryBody.ValueRows values && query.equals(Query.of(values)))) {
@@ -63,6 +75,12 @@ final class InsertBinder {
     }
     int columnCount = ValuesBinder.getColumnCount(values);
     checkColumnCount(columnCount, targets.size());
+    IntStream.range(0, columnCount)
+        .filter(
+            index ->
+                values.rows().stream()
+                    .allMatch(row -> row.get(index) instanceof SqlExpression.DefaultValue))
+        .forEach(index -> absentIndexes.add(targets.get(index)));
     List<Column> columns =
         targets.subList(0, columnCount).stream()
             .map(table.layout().columns()::get)
