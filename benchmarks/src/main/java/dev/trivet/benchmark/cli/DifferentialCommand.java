@@ -111,10 +111,16 @@ final class DifferentialCommand implements Callable<Integer> {
     if (generator == Generator.EXPRESSIONS) {
       return new ScriptTester(cluster, options, System.out).run().failureCount() == 0 ? 0 : 1;
     }
-    DifferentialTester.Report report = new DifferentialTester(cluster, options, System.out).run();
+    DifferentialTester tester = new DifferentialTester(cluster, options, System.out);
+    DifferentialTester.Report report = tester.run();
     System.out.printf(
         "%d queries compared, %d returned rows, %d failed%n",
         report.comparedCount(), report.nonEmptyCount(), report.failureCount());
+    // Some shapes need several workers with unequal disks, which another cluster may lack.
+    if (url == null && workerCount > 1 && !tester.findUnusedShapes().isEmpty()) {
+      System.out.println("forced optimizations that never ran: " + tester.findUnusedShapes());
+      return 1;
+    }
     return report.failureCount() == 0 ? 0 : 1;
   }
 

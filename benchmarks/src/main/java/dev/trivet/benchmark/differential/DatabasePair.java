@@ -9,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 
 /** One connection to Trivet and one to the reference, which hold the same tables. */
 final class DatabasePair implements AutoCloseable {
@@ -63,6 +64,17 @@ final class DatabasePair implements AutoCloseable {
       return new Outcome(
           isUnsupported ? Verdict.UNSUPPORTED : Verdict.ERROR,
           e.getSQLState() + " " + e.getMessage());
+    }
+  }
+
+  /** Profiles the case that {@link #run} has just run. Returns the error of that, if any. */
+  Optional<Outcome> countShapes(TestCase testCase, ShapeCoverage coverage) {
+    try {
+      coverage.countShapes(trivet, testCase.query().toString());
+      return Optional.empty();
+    } catch (SQLException e) {
+      return Optional.of(
+          new Outcome(Verdict.ERROR, "EXPLAIN failed: " + e.getSQLState() + " " + e.getMessage()));
     }
   }
 

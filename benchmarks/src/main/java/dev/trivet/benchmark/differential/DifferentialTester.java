@@ -28,6 +28,9 @@ public final class DifferentialTester {
   /** Consecutive seeds share a schema, because loading one costs as much as many queries. */
   private static final int QUERIES_PER_SCHEMA = 100;
 
+  /** Each seed that is a multiple of this also has a query of the {@link StarGenerator}. */
+  private static final int STAR_SEED_INTERVAL = 3;
+
   private static final int MAX_FAILURE_COUNT = 20;
 
   private final SqlUrl cluster;
@@ -36,6 +39,7 @@ public final class DifferentialTester {
   private final PrintStream output;
   private final Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
   private final Map<String, Integer> refusals = new TreeMap<>();
+  private final ShapeCoverage coverage = new ShapeCoverage();
   private final AtomicLong nextSchemaSeed;
 
   /** The queries have the seeds from {@code firstSeed}; failures go to {@code outputDirectory}. */
@@ -57,13 +61,16 @@ public final class DifferentialTester {
     nextSchemaSeed = new AtomicLong(Math.floorDiv(options.firstSeed(), QUERIES_PER_SCHEMA));
   }
 
-  /** Returns workers with one and two disks in turn, whose token buckets are switched off. */
+  /**
+   * Returns workers with two disks and one in turn, whose token buckets are switched off. Only a
+   * worker below the median disk rate reads from other replicas.
+   */
   public static InProcessOptions describeCluster(
       int workerCount, int laneCount, int assumedBytesPerSecond) {
     return InProcessOptions.ofWorkers(workerCount)
         .withDiskCounts(
             IntStream.range(0, workerCount)
-                .mapToObj(index -> 1 + index % 2)
+                .mapToObj(index -> 2 - index % 2)
                 .toArray(Integer[]::new))
         .withLaneCount(laneCount)
         .withThrottles(new Throttles(assumedBytesPerSecond, 0, assumedBytesPerSecond, false));
@@ -79,12 +86,18 @@ public final class DifferentialTester {
           .forEach(Futures::await);
     }
     refusals.forEach((message, count) -> output.println(count + " refused: " + message));
+    coverage.printCounts(output);
     output.println(counts);
     int nonEmptyCount = counts.getOrDefault(Verdict.EQUAL_ROWS, 0);
     return new Report(
         nonEmptyCount + counts.getOrDefault(Verdict.EQUAL_EMPTY, 0) + getFailureCount(),
         nonEmptyCount,
         getFailureCount());
+  }
+
+  /** Returns the optimizations that never ran, although many queries of the run forced them. */
+  public List<String> findUnusedShapes() {
+    return coverage.findUnusedShapes();
   }
 
   private @Nullable Void runSchemas(Reference reference) throws SQLException, IOException {
@@ -101,6 +114,16 @@ public final class DifferentialTester {
         for (long seed = first; seed < end && getFailureCount() < MAX_FAILURE_COUNT; seed++) {
           runQuery(databases, tables, seed);
         }
+        List<GeneratedTable> star =
+            new StarGenerator(new Choices(~schemaSeed), prefix).generateTables();
+        for (long seed = first; seed < end && getFailureCount() < MAX_FAILURE_COUNT; seed++) {
+          if (seed % STAR_SEED_INTERVAL == 0) {
+            runCase(
+                databases,
+                new StarGenerator(new Choices(seed), prefix).generateCase(star),
+                "seed-" + seed + "-star.sql");
+          }
+        }
       }
     }
     return null;
@@ -114,11 +137,18 @@ public final class DifferentialTester {
       // An empty answer shows few faults, and about half of all drawn queries have one.
       testCase = generateCase(choices, tables);
     }
+    runCase(databases, testCase, "seed-" + seed + ".sql");
+  }
+
+  private void runCase(DatabasePair databases, TestCase testCase, String fileName)
+      throws SQLException, IOException {
     Outcome outcome = databases.run(testCase);
+    if (outcome.verdict() == Verdict.EQUAL_ROWS || outcome.verdict() == Verdict.EQUAL_EMPTY) {
+      outcome = databases.countShapes(testCase, coverage).orElse(outcome);
+    }
     countOutcome(outcome);
     if (outcome.verdict().isFailure()) {
-      Path file =
-          Files.createDirectories(options.outputDirectory()).resolve("seed-" + seed + ".sql");
+      Path file = Files.createDirectories(options.outputDirectory()).resolve(fileName);
       output.println(file + ": " + outcome.verdict() + ": " + outcome.detail());
       Files.writeString(file, testCase.formatScript(outcome.detail()));
       Files.writeString(file, new Shrinker(databases::run, testCase, outcome).shrink());

@@ -124,6 +124,10 @@ final class TextExplainer {
             "Planned again %s, after assumptions proved wrong; this is the last plan"
                 .formatted(Formats.formatCounted(statistics.replanCount(), "time")));
       }
+      int shareCount = queryPlan.layout().replicaShares().size();
+      if (shareCount > 0) {
+        lines.add("Replica reads: planned for " + Formats.formatCounted(shareCount, "bucket"));
+      }
       if (statistics.discardedCpuSeconds() > 0) {
         lines.add(
             "Discarded attempts: cpu " + Formats.formatSeconds(statistics.discardedCpuSeconds()));

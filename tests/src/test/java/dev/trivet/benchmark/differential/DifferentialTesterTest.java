@@ -64,10 +64,12 @@ class DifferentialTesterTest {
       DifferentialTester.Options options =
           new DifferentialTester.Options(
               reference, 0, queryCount, 2, Path.of("target", "differential"));
-      DifferentialTester.Report report =
-          new DifferentialTester(SqlUrl.parse(cluster.getUrl()), options, System.out).run();
+      DifferentialTester tester =
+          new DifferentialTester(SqlUrl.parse(cluster.getUrl()), options, System.out);
+      DifferentialTester.Report report = tester.run();
       assertThat(report.failureCount()).as("failures, written to target/differential").isZero();
       assertThat(report.nonEmptyCount()).isGreaterThanOrEqualTo(queryCount / 2);
+      assertThat(tester.findUnusedShapes()).as("forced optimizations that never ran").isEmpty();
     }
   }
 }
