@@ -1,9 +1,12 @@
 package dev.trivet.execution.join;
 
 import dev.trivet.io.cpu.TimeSlice;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Fills the directory entries and the rows of a table's partitions, for one lane. A partition fits
@@ -11,6 +14,9 @@ import java.util.List;
  */
 final class PartitionBuilder {
   static final int MAX_COMPARED_ROW_COUNT = 32;
+
+  /** Covers a partition of twice the average size, and the rows before and after one hot key. */
+  private static final int MAX_UNORDERED_WINDOW_COUNT = 2;
 
   private final long codeMask;
   private final SlotFunction function;
@@ -62,14 +68,23 @@ final class PartitionBuilder {
 
   /**
    * Stores the rows of {@code partition}, which end before {@code endRow}, by the entries in {@code
-   * directory}. Removes {@code chunks} meanwhile.
+   * directory}. Removes {@code chunks} meanwhile, so that only a small multiple of {@code
+   * windowRowCount} rows exist twice.
    */
   void storeRows(
-      int partition, List<RowChunk> chunks, int endRow, WordPages directory, WordPages words) {
+      int partition,
+      List<RowChunk> chunks,
+      int endRow,
+      int windowRowCount,
+      WordPages directory,
+      WordPages words) {
     selectPartition(partition);
     directory.loadRange(firstEntry, entryCount, entries);
     for (int i = 0; i < entryCount; i++) {
       cursors[i] = RankDirectory.getFirstSharedRow(entries[i]);
+    }
+    if (countWindows(windowRowCount) > MAX_UNORDERED_WINDOW_COUNT) {
+      orderByWindow(chunks, windowRowCount);
     }
     Collections.reverse(chunks);
     while (!chunks.isEmpty()) {
@@ -106,6 +121,46 @@ final class PartitionBuilder {
       }
     }
     return false;
+  }
+
+  /** A window is the entries whose first rows are in one range. An entry is filled in sequence. */
+  private int findWindow(int entryIndex, int windowRowCount) {
+    return (RankDirectory.getFirstRow(entries[entryIndex]) - RankDirectory.getFirstRow(entries[0]))
+        / windowRowCount;
+  }
+
+  private int countWindows(int windowRowCount) {
+    int lastWindow = findWindow(entryCount - 1, windowRowCount);
+    if (lastWindow < MAX_UNORDERED_WINDOW_COUNT) {
+      return lastWindow + 1;
+    }
+    return (int)
+        IntStream.range(0, entryCount)
+            .map(index -> findWindow(index, windowRowCount))
+            .distinct()
+            .count();
+  }
+
+  /** The first chunks of a skewed partition would otherwise allocate all of its pages. */
+  private void orderByWindow(List<RowChunk> chunks, int windowRowCount) {
+    List<List<RowChunk>> windows =
+        Stream.<List<RowChunk>>generate(ArrayList::new)
+            .limit(findWindow(entryCount - 1, windowRowCount) + 1)
+            .toList();
+    while (!chunks.isEmpty()) {
+      RowChunk chunk = chunks.removeLast();
+      findSlots(chunk);
+      int wordCount = chunk.wordCount;
+      for (int row = 0; row < chunk.rowCount; row++) {
+        int index = (slots[row] >>> RankDirectory.ENTRY_SHIFT) - firstEntry;
+        RowChunk output =
+            RowChunk.getOpenChunk(windows.get(findWindow(index, windowRowCount)), wordCount);
+        System.arraycopy(
+            chunk.words, row * wordCount, output.words, output.rowCount++ * wordCount, wordCount);
+      }
+      chunk.recycle();
+    }
+    windows.forEach(chunks::addAll);
   }
 
   private void selectPartition(int partition) {

@@ -57,7 +57,7 @@ public final class TableBuilder {
       return wordCount * Long.BYTES;
     }
     long unusedWordCount = SlotPartitions.getUnusedWordCount(wordCount, laneCount);
-    // Each lane has one partition twice.
+    // Each lane has one partition twice, or a part of that size of a larger one.
     long copiedWordCount =
         2 * wordCount * laneCount / partitionCount
             + (long) pageBytes * getSparePageCount(laneCount) / Long.BYTES;
@@ -139,6 +139,8 @@ public final class TableBuilder {
   private JoinTable storeRows(WordPages entries, int maxRecordBytes) {
     int[] firstRows = partitions.computeFirstRows();
     int entryCount = RankDirectory.getEntryCount(function);
+    int windowRowCount =
+        Math.max(words.getPageRowCount(), Math.ceilDiv(rowCount, partitions.getPartitionCount()));
     team.forEachIndex(
         partitions.getPartitionCount(),
         () -> {
@@ -150,6 +152,7 @@ public final class TableBuilder {
                 partition,
                 partitions.getChunks(partition),
                 firstRows[partition + 1],
+                windowRowCount,
                 entries,
                 words);
             if (hasSharedRows && !hasDuplicates && builder.mayHaveDuplicates(words)) {

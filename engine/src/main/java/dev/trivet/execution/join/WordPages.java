@@ -34,8 +34,13 @@ final class WordPages {
    * that of {@code row} on. Clearing a page takes long, so lanes clear several ahead of their use.
    */
   void allocateAhead(int row, int pageCount) {
-    int endPage = Math.min(pages.length, findPage(row) + pageCount);
-    int page = nextPage.getAndUpdate(next -> next < endPage ? next + 1 : next);
+    // Earlier pages may belong to a large partition whose input still exists.
+    int firstPage = findPage(row);
+    int endPage = Math.min(pages.length, firstPage + pageCount);
+    int page =
+        Math.max(
+            firstPage,
+            nextPage.getAndUpdate(next -> next < endPage ? Math.max(next, firstPage) + 1 : next));
     if (page < endPage) {
       allocatePage(page);
     }
@@ -43,6 +48,10 @@ final class WordPages {
 
   long getRetainedBytes() {
     return ((long) rowCount + pages.length) * wordCount * Long.BYTES;
+  }
+
+  int getPageRowCount() {
+    return pageRowCount;
   }
 
   int getPageCount() {
