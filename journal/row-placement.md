@@ -105,6 +105,6 @@ buckets with rows move then. Otherwise the task moves whole. A revised plan runs
 
 ## Tests
 
-`RowPlacementTest` crosses 13 join shapes with five later operators, in queries, `INSERT`, `UPDATE` and `DELETE`. Each case runs without a fault, and with
+`RowPlacementTest` crosses 13 join shapes with six later operators, in queries, `INSERT`, `UPDATE` and `DELETE`. Each case runs without a fault, and with
 a kill after a seeded set of ranges is committed. It compares with DuckDB, and fails unless the workers received the shape, the runtime filter and the
 committed ranges. `-Dtrivet.fuzz.seed` changes the data, the victims, the ranges and the statements.

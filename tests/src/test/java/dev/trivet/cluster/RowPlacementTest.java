@@ -68,6 +68,14 @@ class RowPlacementTest {
           (SELECT basket_id, sum(amount * price) AS total FROM x GROUP BY basket_id) g
         WHERE EXISTS (SELECT 1 FROM baskets b WHERE b.basket_id = g.basket_id AND b.budget < g.total)
         """),
+    /** The join and its checkpoints lie in a segment that another one builds on. */
+    BUILD_OF_GROUPS(
+        false,
+        """
+        SELECT v.id, g.total FROM visits v LEFT JOIN
+          (SELECT basket_id, sum(amount * price) AS total FROM x GROUP BY basket_id) g
+          ON g.basket_id = v.basket_id AND v.id < g.total
+        """),
     GROUPS_OF_JOIN_KEY(
         false, "SELECT product_id AS id, sum(amount * price) AS total FROM x GROUP BY product_id"),
     TOP_ROWS(
@@ -141,6 +149,10 @@ class RowPlacementTest {
         "SELECT basket_id, product_id, sale_id % 89 AS refund FROM sales WHERE sale_id % 47 = 0",
         "BY (basket_id)");
     createTable(
+        "visits",
+        "SELECT i AS id, i % 9000 AS basket_id FROM generate_series(1, 60000) t(i)",
+        "BY (basket_id)");
+    createTable(
         "baskets",
         "SELECT i AS basket_id, i * 17 % 90000 AS budget FROM generate_series(0, 8999) t(i)",
         "BY (basket_id)");
@@ -205,8 +217,16 @@ class RowPlacementTest {
             .isNotEmpty()
             .anyMatch(shape::matches);
         assertThat(fault.hasResumed()).as("a resumption of %s", plan).isTrue();
+        if (consumer == Consumer.BUILD_OF_GROUPS) {
+          assertThat(findNodes(fault.getCalls(), Join.class))
+              .as("a build on the groups in %s", plan)
+              .anyMatch(
+                  join ->
+                      readsTable(join.left(), "visits")
+                          && readsTable(join.right(), shape.probeTable));
+        }
         if (consumer.hasRuntimeFilter) {
-          assertThat(findScans(fault.getCalls()))
+          assertThat(findNodes(fault.getCalls(), Scan.class))
               .as("a runtime filter in %s", plan)
               .anyMatch(scan -> !scan.runtimeFilters().isEmpty());
         }
@@ -227,8 +247,7 @@ class RowPlacementTest {
 
   /** Returns the joins whose probe and build sides start at the tables of {@code shape}. */
   private static List<Join> findJoins(List<RunFragment> calls, JoinShape shape) {
-    return calls.stream()
-        .flatMap(call -> Plans.findNodes(call.fragment().root(), Join.class).stream())
+    return findNodes(calls, Join.class).stream()
         .filter(
             join ->
                 readsTable(join.left(), shape.probeTable)
@@ -241,9 +260,10 @@ class RowPlacementTest {
         .anyMatch(scan -> scan.tableName().equals(tableName));
   }
 
-  private static List<Scan> findScans(List<RunFragment> calls) {
+  private static <T extends PlanNode> List<T> findNodes(
+      List<RunFragment> calls, Class<T> nodeClass) {
     return calls.stream()
-        .flatMap(call -> Plans.findNodes(call.fragment().root(), Scan.class).stream())
+        .flatMap(call -> Plans.findNodes(call.fragment().root(), nodeClass).stream())
         .toList();
   }
 
