@@ -108,3 +108,17 @@ buckets with rows move then. Otherwise the task moves whole. A revised plan runs
 `RowPlacementTest` crosses 13 join shapes with six later operators, in queries, `INSERT`, `UPDATE` and `DELETE`. Each case runs without a fault, and with
 a kill after a seeded set of ranges is committed. It compares with DuckDB, and fails unless the workers received the shape, the runtime filter and the
 committed ranges. `-Dtrivet.fuzz.seed` changes the data, the victims, the ranges and the statements.
+
+The testers' generators then ran on four worker processes, with new seeds, and gave no wrong answer:
+
+| Generator | Seed | Compared with DuckDB | Faults | Resumptions |
+|---|---|---|---|---|
+| `fuzz_recovery.py` | 90211 | 320 queries | 32 | Not counted |
+| `fuzz_restarts.py --lookups --changes` | 90212 | 608 statements | 23 | 64 |
+| `fuzz_restarts.py --lookups --kept-tables --replan` | 90213 | 496 queries | 17 | 50 |
+| `fuzz_write_restarts.py` | 90214 | 298 checks of 114 changes | 5 | None; 7 restarts |
+| `check_preemption.py` | | 28 queries | 3 restarts | None |
+
+The last run had no preemption, so a resumption after one is only argued: it keeps the layout, and a preempted attempt keeps no table.
+
+The differential tester's star queries join on a superset of a lookup's key. On ded4da57, one of 400 showed bug 2221, and none of the 1,200 random joins beside them.

@@ -21,6 +21,7 @@ the conjunct is the same for equal values, which floats, `numeric`, intervals an
 
 PostgreSQL 15 makes the same mistake where the filter names the partition key itself, so the test filters by computed columns.
 
-**Cost.** Other expressions of such keys are evaluated above the groups.
+**Cost.** Other expressions of such keys are evaluated above the groups. A window over a million rows with `round(rate) = 7` above it took
+0.10 to 0.17 s, and 0.06 to 0.10 s at ded4da57, in three alternating runs each on a busy host.
 
 **Test.** `equal_keys.sql`. The script passes.

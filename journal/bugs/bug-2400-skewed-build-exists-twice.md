@@ -11,6 +11,7 @@ partitions allocated one more page ahead, counting from the table's start.
 **Fix.** A partition whose entries start in more than two windows of an average partition's size first orders its chunks by window, releasing them as
 it goes. Pages are allocated ahead only from the lane's own partition on. Reserving the largest partitions' real sizes would have spilled a table that fits.
 
-**Cost.** Such a partition is copied once more. Even partitions, and one with a single hot key, are not.
+**Cost.** Such a partition is copied once more. Even partitions, and one with a single hot key, are not. A join that builds on 3 million such rows took
+0.31 to 0.45 s, and 0.26 to 0.31 s at ded4da57, in three alternating runs each on a busy host.
 
 **Test.** `SkewedBuildTest`. The script passes.
