@@ -7,6 +7,8 @@ import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import dev.trivet.session.monitoring.ClusterQueries;
 import dev.trivet.session.monitoring.ClusterSessions;
 import dev.trivet.session.monitoring.QueryHistory;
@@ -37,8 +39,15 @@ public final class SessionManager implements AutoCloseable {
   public static final int RESERVED_SESSION_COUNT = 3;
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(20);
+  public static final Duration TERMINATION_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(100);
   private static final long REVOCATION_POLL_MILLIS = 500;
+
+  /**
+   * Has a coordinator that is about to stop end its sessions, so that their statements have rows.
+   */
+  @MessageId("session.end_sessions")
+  public record EndSessions() implements Request<Boolean> {}
 
   private final Services services;
   private final QueryLog queryLog;
@@ -62,6 +71,7 @@ public final class SessionManager implements AutoCloseable {
     queryHistory = new QueryHistory(services, queryLog);
     clusterQueries = new ClusterQueries(services, queryLog);
     clusterSessions = new ClusterSessions(services, sessions);
+    services.transport().register(EndSessions.class, _ -> endSessions());
     timer.setRemoveOnCancelPolicy(true);
     var _ =
         timer.scheduleWithFixedDelay(
@@ -161,15 +171,32 @@ public final class SessionManager implements AutoCloseable {
     }
   }
 
-  /** Refuses new sessions and transactions, and waits a limited time for the open ones to end. */
+  /**
+   * Refuses new sessions and transactions, and waits a limited time for the open ones to end. Ends
+   * the rest.
+   */
   public void drainSessions() {
     draining = true;
+    var _ = awaitIdleSessions(DRAIN_TIMEOUT) || endSessions();
+  }
+
+  /** Returns whether all transactions have ended in time. */
+  private boolean endSessions() {
+    draining = true;
+    sessions.values().stream().filter(Session::isBusy).forEach(Session::disconnectClient);
+    return awaitIdleSessions(TERMINATION_TIMEOUT);
+  }
+
+  private boolean awaitIdleSessions(Duration timeout) {
     Clock clock = Clock.getSystemClock();
     long startNanos = clock.getNanoTime();
-    while (sessions.values().stream().anyMatch(Session::isBusy)
-        && clock.getSecondsSince(startNanos) < DRAIN_TIMEOUT.toSeconds()) {
+    while (sessions.values().stream().anyMatch(Session::isBusy)) {
+      if (clock.getSecondsSince(startNanos) >= timeout.toSeconds()) {
+        return false;
+      }
       clock.sleep(DRAIN_POLL_INTERVAL);
     }
+    return true;
   }
 
   public boolean isDraining() {

@@ -24,13 +24,15 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param plan the output of EXPLAIN (ANALYZE, FORMAT JSON), or null if there is no plan
  * @param segmentInputs for each of the plan's segments, the indexes of the segments that it reads
+ * @param otherCpuSeconds see {@link ResourceUsage#findOtherCpuSeconds}
  */
 record QueryDetail(
     QueryStatus status,
     @Nullable JsonNode plan,
     List<List<Integer>> segmentInputs,
     Map<QueryProgress.Phase, Double> phaseSeconds,
-    List<ResourceUsage> usages) {
+    List<ResourceUsage> usages,
+    double otherCpuSeconds) {
   static QueryDetail of(QueryRecord query, boolean isSuperuser) {
     QueryProgress progress = query.getProgress();
     Optional<QueryProgress.Profile> profile = progress.getVisibleProfile(isSuperuser);
@@ -41,7 +43,8 @@ record QueryDetail(
         plan == null ? null : explainPlan(plan, statistics),
         plan == null ? List.of() : findInputs(plan),
         progress.getPhaseSeconds(),
-        statistics == null ? List.of() : ResourceUsage.summarizeAll(statistics));
+        statistics == null ? List.of() : ResourceUsage.summarizeAll(statistics),
+        statistics == null ? 0 : ResourceUsage.findOtherCpuSeconds(statistics));
   }
 
   private static JsonNode explainPlan(OptimizedPlan plan, @Nullable QueryStatistics statistics) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** How long a query's fragments kept one resource of the workers busy. */
@@ -32,15 +33,31 @@ record ResourceUsage(
         .toList();
   }
 
-  private static Optional<ResourceUsage> summarizeResource(
-      Resource resource, QueryStatistics statistics) {
+  /**
+   * Returns the most CPU time that one worker has spent on anything else while it ran the query.
+   */
+  static double findOtherCpuSeconds(QueryStatistics statistics) {
+    return sumByNode(statistics, fragment -> fragment.cpuSeconds() - fragment.operatorCpuSeconds())
+        .values()
+        .stream()
+        .reduce(0.0, Math::max);
+  }
+
+  private static Map<String, Double> sumByNode(
+      QueryStatistics statistics, ToDoubleFunction<FragmentStatistics> getSeconds) {
     Map<String, Double> secondsByNode = new HashMap<>();
     for (QueryStatistics.FragmentRun run : statistics.fragments()) {
       run.workers()
           .forEach(
               (nodeId, fragment) ->
-                  secondsByNode.merge(nodeId, resource.getBusySeconds(fragment), Double::sum));
+                  secondsByNode.merge(nodeId, getSeconds.applyAsDouble(fragment), Double::sum));
     }
+    return secondsByNode;
+  }
+
+  private static Optional<ResourceUsage> summarizeResource(
+      Resource resource, QueryStatistics statistics) {
+    Map<String, Double> secondsByNode = sumByNode(statistics, resource::getBusySeconds);
     List<Double> sortedSeconds = secondsByNode.values().stream().sorted().toList();
     return secondsByNode.entrySet().stream()
         .max(Map.Entry.comparingByValue())

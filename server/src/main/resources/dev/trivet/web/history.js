@@ -6,6 +6,11 @@ import { formatBytes, formatCount, formatDuration } from "./operators.js";
 /** The server sends one more row if there is a next page. */
 const PAGE_ROW_COUNT = 100;
 
+const SLOW_SEARCH_MILLIS = 3000;
+
+/** Exceeds the server's timeout of a search. */
+const REQUEST_TIMEOUT_MILLIS = 70000;
+
 const createNumberColumn = (name, heading, format) => ({
   name, heading, className: "number", format: (text) => (text === undefined ? "" : format(Number(text))),
 });
@@ -33,14 +38,24 @@ function createLink(changedParameters, text) {
 
 /** Replaces the content of `element` by what `render` returns for the rows, or by the error. */
 async function showRows(element, parameters, render) {
+  const controller = new AbortController();
+  const timers = [
+    setTimeout(() => element.replaceChildren(createElement("p", { className: "muted" },
+      "The search has no answer yet. It may be queued behind your other queries, or the coordinator may be down.")),
+    SLOW_SEARCH_MILLIS),
+    setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MILLIS),
+  ];
   try {
     // fetch refuses a relative URL if the page's own URL has credentials.
-    const response = await fetch(`${location.origin}/api/history?${parameters}`);
+    const response = await fetch(`${location.origin}/api/history?${parameters}`, { signal: controller.signal });
     if (!response.ok) throw new Error(await response.text());
     element.replaceChildren(...render(await response.json()).filter(Boolean));
   } catch (error) {
-    const message = error instanceof Error ? error.message : error;
+    const cause = error instanceof Error ? error.message : error;
+    const message = controller.signal.aborted ? "the coordinator does not answer" : cause;
     element.replaceChildren(createElement("p", { className: "error" }, `The search failed: ${message}`));
+  } finally {
+    timers.forEach((timer) => clearTimeout(timer));
   }
 }
 

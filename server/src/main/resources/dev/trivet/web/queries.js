@@ -55,11 +55,19 @@ function renderPhases(phaseSeconds) {
   return createElement("p", {}, `Planning ${planning}, queued ${queued}, execution ${running}.`);
 }
 
-function renderUsages({ status, usages }) {
-  const bottleneck = usages.reduce((a, b) => (b.busiestSeconds > a.busiestSeconds ? b : a));
+/** A resource that was busy with the query for less than a quarter of its time has not limited it. */
+function describeBottleneck({ usages, phaseSeconds, otherCpuSeconds }) {
+  const busiest = usages.reduce((a, b) => (b.busiestSeconds > a.busiestSeconds ? b : a));
+  const runningSeconds = phaseSeconds.RUNNING ?? 0;
+  if (busiest.busiestSeconds >= runningSeconds / 4) return `${RESOURCE_NAMES[busiest.resource]} on ${busiest.busiestNodeId}`;
+  return otherCpuSeconds >= runningSeconds / 2 ? "a wait for CPU that other work has used" : "unknown, as it has mostly waited";
+}
+
+function renderUsages(detail) {
+  const { status, usages } = detail;
   const createRow = (tag, ...cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   return createElement("div", { id: "usages" },
-    createElement("h3", {}, `Bottleneck: ${RESOURCE_NAMES[bottleneck.resource]} on ${bottleneck.busiestNodeId} `,
+    createElement("h3", {}, `Bottleneck: ${describeBottleneck(detail)} `,
       status.state === "finished" ? null : createElement("small", {}, isActive(status) ? "so far" : "until it ended")),
     createElement("table", {},
       createRow("th", "Measured busy time", "Median worker", "Busiest worker"),

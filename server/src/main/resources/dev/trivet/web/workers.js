@@ -4,11 +4,14 @@ import { createElement, updateContent } from "./dom.js";
 
 const MAX_LISTED_FAULT_COUNT = 5;
 
-/** Each resource's busy seconds in a worker's sample, one element for each device. */
+/**
+ * Each resource's busy seconds in a worker's sample, one element for each device. The measured
+ * `coreCount` changes, so two samples must be divided by the same one.
+ */
 const BUSY_SECONDS = {
   Disk: ({ counters }) => counters.disks.map((disk) => disk.busySeconds),
   Network: ({ counters }) => [counters.sent.busySeconds, counters.received.busySeconds],
-  CPU: ({ counters, coreCount }) => [counters.cpuSeconds / coreCount],
+  CPU: ({ counters }, coreCount) => [counters.cpuSeconds / coreCount],
 };
 
 let previousSamples = new Map();
@@ -21,8 +24,8 @@ const formatPercent = (fraction) => `${Math.round(fraction * 100)}%`;
 function getUtilization(sample, getBusySeconds) {
   const previous = previousSamples.get(sample.nodeId);
   if (!sample.counters || !previous?.counters) return null;
-  const before = getBusySeconds(previous);
-  const busySeconds = Math.max(0, ...getBusySeconds(sample).map((now, i) => now - before[i]));
+  const before = getBusySeconds(previous, sample.coreCount);
+  const busySeconds = Math.max(0, ...getBusySeconds(sample, sample.coreCount).map((now, i) => now - before[i]));
   return Math.min(1, (busySeconds * 1000) / (sample.timeMillis - previous.timeMillis));
 }
 

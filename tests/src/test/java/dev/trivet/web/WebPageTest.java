@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clicks and keys on the page of coordinator-0. Screenshots are saved in target/screenshots. */
@@ -207,6 +208,49 @@ class WebPageTest {
     assertThat(browser.evaluateExpression(HISTORY, clippedTexts).asString()).isEmpty();
     submitSearch("user", "nobody");
     browser.waitForText(HISTORY, "No statement matches");
+  }
+
+  @Test
+  void cpuUtilizationSurvivesAChangeOfTheCoreCount() {
+    String caption =
+        """
+        import("/workers.js").then(({ showWorkers }) => {
+          const link = { busySeconds: 0 };
+          for (const [timeMillis, cpuSeconds, coreCount] of [[0, 600, 1.9], [1000, 601.8, 2]]) {
+            showWorkers([{ nodeId: "w", up: true, timeMillis, coreCount, counters: { cpuSeconds, disks: [], sent: link, received: link } }]);
+          }
+          return element.lastElementChild.textContent;
+        })
+        """;
+    assertThat(browser.evaluateExpression("//*[@id='heat-maps']", caption).asString())
+        .contains("CPU", "median 90%");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, a wait for CPU", "1, unknown"})
+  void resourceThatWasMostlyIdleIsNoBottleneck(int otherCpuSeconds, String expected) {
+    String text =
+        """
+        import("/queries.js").then(({ renderDetail }) => renderDetail({
+          status: { id: 1, state: "finished", elapsedSeconds: 10, text: "" },
+          phaseSeconds: { RUNNING: 10 },
+          otherCpuSeconds: %d,
+          usages: [{ resource: "NETWORK", busiestNodeId: "w", busiestSeconds: 0.15, medianSeconds: 0.1 }],
+        }).map((part) => part.textContent).join())
+        """
+            .formatted(otherCpuSeconds);
+    assertThat(browser.evaluateExpression(PANEL, text).asString())
+        .contains("Bottleneck: " + expected);
+  }
+
+  @Test
+  void historySaysThatItsSearchHasNoAnswerYet() throws SQLException {
+    connectTo(0).execute("SELECT 'listed'");
+    browser.clickElement(HEADER + "//a");
+    browser.waitForText(HISTORY, "Statements 1 to");
+    browser.evaluateExpression(HISTORY, "void (window.fetch = () => new Promise(() => {}))");
+    browser.clickElement(HISTORY + "//button");
+    browser.waitForText(HISTORY, "The search has no answer yet");
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.NodeMessages;
 import dev.trivet.node.NodeState;
+import dev.trivet.session.SessionManager;
 import dev.trivet.session.monitoring.HistoryService;
 import dev.trivet.session.monitoring.RackWarnings;
 import java.net.URLEncoder;
@@ -317,6 +318,11 @@ public final class LocalCluster implements AutoCloseable {
         getCoordinators().stream()
             .filter(node -> node.isLocal() && node.findProcess().isPresent())
             .toList();
+    var _ =
+        callNodes(
+            coordinators,
+            _ -> new SessionManager.EndSessions(),
+            SessionManager.TERMINATION_TIMEOUT);
     var _ =
         callNodes(
             coordinators, _ -> new HistoryService.FlushHistory(), HistoryService.FLUSH_TIMEOUT);

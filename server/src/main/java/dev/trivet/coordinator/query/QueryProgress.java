@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** How far a query has come. Any thread may read it. */
+/** How far a statement has come, which may run several plans in turn. Any thread may read it. */
 public final class QueryProgress {
   /** The phases of a run, in order. A restart returns to PLANNING or stays in RUNNING. */
   public enum Phase {
@@ -24,12 +24,18 @@ public final class QueryProgress {
   /** A plan, with its measurements once it runs. Those of a running attempt are a poll old. */
   public record Profile(OptimizedPlan plan, @Nullable QueryStatistics statistics) {}
 
+  /** A smaller difference in CPU time does not make an earlier plan the costliest. */
+  private static final double MIN_EXCESS_CPU_SECONDS = 0.1;
+
   private final Clock clock = Clock.getSystemClock();
   private Map<Phase, Double> endedPhaseSeconds = Map.of();
   private long phaseStartNanos = clock.getNanoTime();
   private volatile Phase phase = Phase.PLANNING;
   private volatile @Nullable Profile profile;
   private volatile long planBytes;
+  private boolean hasPlanEnded;
+  private QueryUsage earlierUsage = QueryUsage.NONE;
+  private @Nullable Profile costliestEarlierProfile;
   private volatile boolean isConfidential;
   private volatile double doneFraction;
   private volatile CompletableFuture<?> lastUpdate = CompletableFuture.completedFuture(null);
@@ -57,11 +63,17 @@ public final class QueryProgress {
     return getProfile().filter(_ -> isSuperuser || !isConfidential);
   }
 
-  public Optional<Profile> getProfile() {
-    return Optional.ofNullable(profile);
+  /** Returns the profile of the running plan, and otherwise that of the costliest one. */
+  public synchronized Optional<Profile> getProfile() {
+    return Optional.ofNullable(hasPlanEnded ? chooseCostliestProfile() : profile);
   }
 
-  /** Returns the memory of the plan, or 0 before there is one. */
+  /** Returns what all plans have used so far. */
+  public synchronized QueryUsage getUsage() {
+    return earlierUsage.add(getUsage(profile));
+  }
+
+  /** Returns the memory of the largest plan, or 0 before there is one. */
   public long getPlanBytes() {
     return planBytes;
   }
@@ -95,11 +107,31 @@ public final class QueryProgress {
     endedPhaseSeconds = getPhaseSeconds();
     phaseStartNanos = clock.getNanoTime();
     phase = newPhase;
+    hasPlanEnded |= newPhase == Phase.FINISHED;
   }
 
   void setPlan(OptimizedPlan newPlan) {
-    planBytes = FragmentSize.estimatePlanBytes(newPlan.plan());
-    setProfile(newPlan, null, 0);
+    long newPlanBytes = FragmentSize.estimatePlanBytes(newPlan.plan());
+    synchronized (this) {
+      if (hasPlanEnded) {
+        earlierUsage = getUsage();
+        costliestEarlierProfile = chooseCostliestProfile();
+        hasPlanEnded = false;
+      }
+      planBytes = Math.max(planBytes, newPlanBytes);
+      setProfile(newPlan, null, 0);
+    }
+  }
+
+  private @Nullable Profile chooseCostliestProfile() {
+    return getUsage(costliestEarlierProfile).cpuSeconds()
+            > getUsage(profile).cpuSeconds() + MIN_EXCESS_CPU_SECONDS
+        ? costliestEarlierProfile
+        : profile;
+  }
+
+  private static QueryUsage getUsage(@Nullable Profile plan) {
+    return QueryUsage.of(plan == null ? null : plan.statistics());
   }
 
   void setProfile(OptimizedPlan plan, @Nullable QueryStatistics statistics, double fraction) {

@@ -1,13 +1,10 @@
 package dev.trivet.session.monitoring;
 
 import dev.trivet.coordinator.query.QueryProgress;
+import dev.trivet.coordinator.query.QueryUsage;
 import dev.trivet.optimizer.explain.Explain;
 import dev.trivet.pgcatalog.CatalogRow;
-import dev.trivet.plan.FragmentStatistics;
-import dev.trivet.plan.QueryStatistics;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -49,27 +46,18 @@ record QueryMeasurements(
 
   private static QueryMeasurements summarizeProfile(QueryProgress progress, boolean keepsPlan) {
     Map<QueryProgress.Phase, Double> seconds = progress.getPhaseSeconds();
-    Optional<QueryStatistics> statistics = progress.getStatistics();
-    List<FragmentStatistics> reports =
-        statistics.stream()
-            .flatMap(query -> query.fragments().stream())
-            .flatMap(run -> run.workers().values().stream())
-            .toList();
+    QueryUsage usage = progress.getUsage();
     LongFunction<@Nullable Long> unlessConfidential =
         bytes -> progress.isConfidential() ? null : bytes;
     return new QueryMeasurements(
         progress.getDoneFraction().orElse(null),
         seconds.getOrDefault(QueryProgress.Phase.PLANNING, 0.0),
         seconds.getOrDefault(QueryProgress.Phase.QUEUED, 0.0),
-        statistics.map(QueryStatistics::discardedCpuSeconds).orElse(0.0)
-            + reports.stream().mapToDouble(FragmentStatistics::operatorCpuSeconds).sum(),
-        unlessConfidential.apply(reports.stream().mapToLong(FragmentStatistics::diskBytes).sum()),
-        unlessConfidential.apply(
-            reports.stream().mapToLong(FragmentStatistics::networkSentBytes).sum()),
-        unlessConfidential.apply(
-            reports.stream().mapToLong(FragmentStatistics::spilledBytes).sum()),
-        unlessConfidential.apply(
-            reports.stream().mapToLong(FragmentStatistics::peakMemoryBytes).max().orElse(0)),
+        usage.cpuSeconds(),
+        unlessConfidential.apply(usage.diskBytes()),
+        unlessConfidential.apply(usage.sentBytes()),
+        unlessConfidential.apply(usage.spilledBytes()),
+        unlessConfidential.apply(usage.peakMemoryBytes()),
         progress
             .getProfile()
             .filter(_ -> keepsPlan)

@@ -1,0 +1,39 @@
+package dev.trivet.coordinator.query;
+
+import dev.trivet.plan.FragmentStatistics;
+import dev.trivet.plan.QueryStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** Sums over all workers, except that {@code peakMemoryBytes} is the largest of one. */
+public record QueryUsage(
+    double cpuSeconds, long diskBytes, long sentBytes, long spilledBytes, long peakMemoryBytes) {
+  static final QueryUsage NONE = new QueryUsage(0, 0, 0, 0, 0);
+
+  static QueryUsage of(@Nullable QueryStatistics statistics) {
+    if (statistics == null) {
+      return NONE;
+    }
+    return statistics.fragments().stream()
+        .flatMap(run -> run.workers().values().stream())
+        .map(QueryUsage::ofReport)
+        .reduce(new QueryUsage(statistics.discardedCpuSeconds(), 0, 0, 0, 0), QueryUsage::add);
+  }
+
+  QueryUsage add(QueryUsage other) {
+    return new QueryUsage(
+        cpuSeconds + other.cpuSeconds,
+        diskBytes + other.diskBytes,
+        sentBytes + other.sentBytes,
+        spilledBytes + other.spilledBytes,
+        Math.max(peakMemoryBytes, other.peakMemoryBytes));
+  }
+
+  private static QueryUsage ofReport(FragmentStatistics report) {
+    return new QueryUsage(
+        report.operatorCpuSeconds(),
+        report.diskBytes(),
+        report.networkSentBytes(),
+        report.spilledBytes(),
+        report.peakMemoryBytes());
+  }
+}

@@ -1,0 +1,63 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.io.Futures;
+import dev.trivet.pgwire.SqlClient;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/**
+ * What {@code system.query_history} says of statements with several plans, or with no lasting
+ * effect.
+ */
+class HistoryFiguresTest extends ClusterFixture {
+  private static final String HEAVY_VALUE = "max(md5((a.id * 1000 + b.id)::text))";
+
+  @Test
+  void statementHasTheCostOfAllItsPlans() throws SQLException {
+    startCluster(1, 2);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(
+          "CREATE TABLE t AS SELECT id FROM generate_series(1, 2000) id; SET trivet.result_cache = on");
+      client.execute("SELECT %s FROM t a, t b".formatted(HEAVY_VALUE));
+      client.execute(
+          "CREATE MATERIALIZED VIEW m AS SELECT %s FROM t a, t b".formatted(HEAVY_VALUE));
+      // The last plan only reads a state of one row, and the first hashes 4,000,000 values.
+      client.assertRows(
+          """
+          SELECT cpu_seconds > (SELECT cpu_seconds / 20 FROM system.query_history WHERE query LIKE 'SELECT max%')
+          FROM system.query_history WHERE query LIKE 'CREATE MAT%'
+          """,
+          "t");
+      assertThat(
+              client.selectRows(
+                  "SELECT description FROM system.queries JOIN system.query_operators USING (query_id) WHERE query LIKE 'CREATE MAT%'"))
+          .anyMatch(description -> description.contains("md5"));
+    }
+  }
+
+  @Test
+  void statementThatOutlastsTheDrainHasARow() throws SQLException {
+    startCluster(3, 2);
+    try (SqlClient client = new SqlClient(cluster.connect("coordinator-0"));
+        SqlClient observer = new SqlClient(cluster.connect("coordinator-1"))) {
+      CompletableFuture<?> failure =
+          CompletableFuture.runAsync(
+              () ->
+                  client.assertError(
+                      "SELECT 'endless', max(md5(i::text)) FROM generate_series(1, 90000000000) i",
+                      "57P01"),
+              Thread::startVirtualThread);
+      String filter = " WHERE query LIKE 'SELECT ''endless%'";
+      InProcessCluster.waitUntil(
+          "the query runs",
+          () -> !observer.selectRows("SELECT FROM system.queries" + filter).isEmpty());
+      cluster.getNode("coordinator-0").shutDown();
+      Futures.await(failure);
+      observer.assertRows(
+          "SELECT state, sqlstate FROM system.query_history" + filter, "canceled|57P01");
+    }
+  }
+}
