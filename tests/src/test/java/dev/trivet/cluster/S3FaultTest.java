@@ -149,10 +149,19 @@ class S3FaultTest extends ExportFixture {
     }
     // The stalled transfers together hold all the memory of backups.
     for (int round = 0; round < 12; round++) {
+      // The access key keeps a late request of an earlier round from canceling this one too soon.
+      String accessKey = "round" + round + "key";
       var _ =
           cancelAtRequest(
-              createBackupCall(procedure, location),
-              request -> request.hasMethod(method) && request.key().contains("/data/"));
+              createBackupCall(procedure, location).replace("_id=key", "_id=" + accessKey),
+              request ->
+                  request.hasMethod(method)
+                      && request.key().contains("/data/")
+                      && request
+                          .exchange()
+                          .getRequestHeaders()
+                          .getFirst("Authorization")
+                          .contains(accessKey));
     }
     StoreLocation healthy = locateDirectory("backup");
     executeSql(createBackupCall("backup", healthy));
