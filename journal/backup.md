@@ -25,7 +25,7 @@ One table of 5.94 million live rows and 107 MB, with all processes on three core
 | Step | Seconds |
 |---|---|
 | Backup to a directory, three workers of 48 MB | 0.51, 0.38, 0.38 |
-| The next backup, with the start of the command | 0.9, and no file copied |
+| The next backup, with the start of the command, before it verified reused files (bug 2126) | 0.9, and no file copied |
 | Backup to SeaweedFS, with one worker killed after 3 s | 17.4 |
 | Restore from SeaweedFS on the two other workers | 12.1 |
 | Restore from the directory into one worker of 6 GB | 6.1, 3.8, 3.9 |

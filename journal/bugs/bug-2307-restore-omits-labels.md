@@ -10,4 +10,7 @@
 
 **Test.** `RestoreTest.restoresMoreLabelsThanOneCatalogEntryHolds`.
 
-**Cost.** The coordinators hold the parts in memory until the commit ends.
+**Cost.** The coordinators hold the parts in memory until the commit ends. A backup of ded4da57 whose manifest was extended to 1,051,200
+labels (162 MB) was restored into three coordinators with the default heap, on a busy host, in 94 s and 60 s. In the second run, the last
+entry delayed other statements by 7.3 s. The next backup took 22 s, and its restore into the same cluster 95 s. `ManifestFile` streams the
+manifest, and reads it back before a backup succeeds.
