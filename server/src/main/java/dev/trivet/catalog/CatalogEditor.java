@@ -114,8 +114,8 @@ final class CatalogEditor {
       case Change.CreateTable create ->
           retention.editHistory(objects.createTable(create)).recordCreation();
       case Change.UndropTable undrop ->
-          objects.restoreTable(
-              retention.undropTable(undrop.tableId()).withRowsVersion(version), undrop);
+          objects.restoreTable(retention.undropTable(undrop).withRowsVersion(version), undrop);
+      case Change.WithdrawLabel withdrawal -> retention.withdrawLabel(withdrawal);
       case Change.ReleaseHistory release -> retention.releaseHistory(release);
       case Change.DropTable drop -> dropTable(getTable(tables, drop.tableId()), drop.cascade());
       case Change.TruncateTable truncate -> truncateTable(getTable(tables, truncate.tableId()));
@@ -305,7 +305,7 @@ final class CatalogEditor {
     objects
         .database()
         .findSchema(table.getSchemaId())
-        .ifPresent(schema -> retention.editHistory(table).recordDrop(table, schema.name()));
+        .ifPresent(schema -> retention.dropTable(table, schema.name()));
     hasDeletedRows |= hasPermanentRows(table);
   }
 

@@ -63,8 +63,17 @@ public sealed interface Change {
 
   record DropTable(long tableId, boolean cascade) implements Change {}
 
-  /** Restores a dropped table. {@code ownerId} applies if its owner was dropped too. */
-  record UndropTable(long tableId, long schemaId, long ownerId) implements Change {}
+  /**
+   * Restores a dropped table. {@code ownerId} applies if its owner was dropped too.
+   *
+   * @param withdrawnLabelCount rejects the entry unless the table has that many withdrawn labels,
+   *     whose rows the entry must delete
+   */
+  record UndropTable(long tableId, long schemaId, long ownerId, int withdrawnLabelCount)
+      implements Change {}
+
+  /** Records that a dropped table may be restored only without the rows of {@code labelId}. */
+  record WithdrawLabel(long tableId, long labelId) implements Change {}
 
   /** Gives up the times before {@code untilMicros}, and later ones of some tables. */
   record ReleaseHistory(long untilMicros, Map<Long, Long> untilMicrosByTable) implements Change {}
@@ -170,8 +179,15 @@ public sealed interface Change {
 
   /**
    * Replaces the constraints and the layout, whose columns keep their names. If a type or the
-   * placement of rows changes, the table must be empty, and its history is released.
+   * placement of rows changes, the table must be empty.
+   *
+   * @param keepsHistory false in format 6, where such a change released the table's history
    */
-  record RedefineTable(long tableId, TableLayout layout, TableConstraints constraints)
-      implements Change {}
+  record RedefineTable(
+      long tableId, TableLayout layout, TableConstraints constraints, boolean keepsHistory)
+      implements Change {
+    public RedefineTable(long tableId, TableLayout layout, TableConstraints constraints) {
+      this(tableId, layout, constraints, true);
+    }
+  }
 }

@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.statistics.TableStatistics;
@@ -34,28 +35,44 @@ final class ColumnEdits {
     return selectColumns(table, table.layout().withColumns(columns), oldIndexes, retention);
   }
 
-  /** Without a key column the rows stay in their buckets, which is a random distribution. */
   static Table dropColumn(Table table, int columnIndex, RetentionEditor retention) {
     TableLayout layout = table.layout();
     List<ColumnLayout> columns = new ArrayList<>(layout.columns());
     List<Integer> oldIndexes = listIndexes(table);
     columns.remove(columnIndex);
     oldIndexes.remove(/* index */ columnIndex);
-    boolean isKey = layout.keyIndexes().contains(columnIndex);
     String name = table.getColumnNames().get(columnIndex);
     return selectColumns(
         table
             .withProperties(table.properties().withComment(name, null))
             .withConstraints(table.getConstraints().dropColumn(name)),
-        new TableLayout(
-            List.copyOf(columns),
-            isKey ? Distribution.RANDOM : layout.distribution(),
-            isKey ? List.of() : layout.keyIndexes().stream().map(oldIndexes::indexOf).toList(),
-            oldIndexes.contains(layout.sortIndex())
-                ? oldIndexes.indexOf(layout.sortIndex())
-                : TableLayout.UNSORTED),
+        selectLayout(layout, columns, oldIndexes),
         oldIndexes,
         retention);
+  }
+
+  /**
+   * Returns {@code layout} with {@code columns}, which had {@code oldIndexes} in it and keep those
+   * types. Without a key column the rows stay in their buckets, which is a random distribution.
+   */
+  static TableLayout selectLayout(
+      TableLayout layout, List<ColumnLayout> columns, List<Integer> oldIndexes) {
+    List<ColumnLayout> selected = new ArrayList<>(columns);
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnLayout column = columns.get(index);
+      if (oldIndexes.get(index) != StoredColumns.ABSENT) {
+        DataType type = layout.columns().get(oldIndexes.get(index)).type();
+        selected.set(index, new ColumnLayout(column.name(), type, column.notNull()));
+      }
+    }
+    boolean hasKey = oldIndexes.containsAll(layout.keyIndexes());
+    return new TableLayout(
+        List.copyOf(selected),
+        hasKey ? layout.distribution() : Distribution.RANDOM,
+        hasKey ? layout.keyIndexes().stream().map(oldIndexes::indexOf).toList() : List.of(),
+        layout.sortIndex() != TableLayout.UNSORTED && oldIndexes.contains(layout.sortIndex())
+            ? oldIndexes.indexOf(layout.sortIndex())
+            : TableLayout.UNSORTED);
   }
 
   static Table renameColumn(Table table, int columnIndex, String newName) {
@@ -84,7 +101,11 @@ final class ColumnEdits {
       throw CatalogEditor.createConflict(
           "another transaction has changed the rows of table \"%s\"", table.name());
     }
-    retention.editHistory(table).releaseHistory();
+    if (change.keepsHistory()) {
+      retention.editHistory(table).recordLayoutEnd(table);
+    } else {
+      retention.editHistory(table).releaseHistory();
+    }
     return changed.withLoads(List.of(), TableStatistics.createEmpty(layout.getTypes()));
   }
 

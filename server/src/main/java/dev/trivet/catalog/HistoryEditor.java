@@ -29,6 +29,7 @@ final class HistoryEditor {
   private final List<RetainedLoad> loads;
   private final List<StoredLoad> deletionLoads;
   private final List<TimeRange> absences;
+  private final List<PastLayout> layouts;
   private long startMicros;
   private CommitLog commits;
   private @Nullable TableStatistics removedStatistics;
@@ -43,6 +44,7 @@ final class HistoryEditor {
     deletionLoads = new ArrayList<>(history.deletionLoads());
     removedStatistics = history.removedStatistics();
     absences = new ArrayList<>(history.absences());
+    layouts = new ArrayList<>(history.layouts());
     dropped = history.dropped();
   }
 
@@ -50,15 +52,21 @@ final class HistoryEditor {
     absences.add(new TimeRange(0, commitMicros - 1));
   }
 
-  void recordDrop(Table table, String schemaName) {
-    dropped = new DroppedTable(table, schemaName, commitMicros);
+  void recordDrop(Table table, String schemaName, int dropIndex) {
+    dropped = new DroppedTable(table, schemaName, commitMicros, dropIndex, List.of());
   }
 
-  Optional<Table> recordUndrop() {
+  void recordWithdrawal(long labelId) {
+    if (dropped != null) {
+      dropped = dropped.withWithdrawal(labelId);
+    }
+  }
+
+  Optional<DroppedTable> recordUndrop() {
     Optional<DroppedTable> previous = Optional.ofNullable(dropped);
     previous.ifPresent(drop -> absences.add(new TimeRange(drop.dropMicros(), commitMicros - 1)));
     dropped = null;
-    return previous.map(DroppedTable::table);
+    return previous;
   }
 
   /** Records the commit of a load of rows or of deletions. */
@@ -98,9 +106,23 @@ final class HistoryEditor {
   /** Follows a change of the columns, as {@link StoredColumns#selectColumns} does. */
   void selectColumns(TableLayout layout, List<Integer> oldIndexes) {
     mapLoads(load -> load.withColumns(load.columns().selectColumns(oldIndexes)));
+    layouts.replaceAll(past -> past.selectColumns(layout, oldIndexes));
     if (removedStatistics != null) {
       removedStatistics = removedStatistics.selectColumns(layout.getTypes(), oldIndexes);
     }
+  }
+
+  /** Keeps the layout of {@code table}, which is empty, if a retained load has that layout. */
+  void recordLayoutEnd(Table table) {
+    long previousMicros = layouts.isEmpty() ? 0 : layouts.getLast().endMicros();
+    if (loads.stream().anyMatch(load -> load.endMicros() > previousMicros)) {
+      layouts.add(
+          new PastLayout(
+              table.layout(),
+              TableHistory.mergeStatistics(table, removedStatistics),
+              commitMicros));
+    }
+    removedStatistics = null;
   }
 
   /** Gives up all times before this entry, whose loads the table's new layout cannot read. */
@@ -109,6 +131,7 @@ final class HistoryEditor {
     commits = CommitLog.EMPTY;
     commitRanges.clear();
     loads.clear();
+    layouts.clear();
     removedStatistics = null;
   }
 
@@ -126,6 +149,7 @@ final class HistoryEditor {
             TableHistory.selectDeletionLoads(loads, deletionLoads),
             removedStatistics,
             absences,
+            layouts,
             dropped);
     commitRanges
         .keySet()

@@ -66,6 +66,7 @@ public record Retention(long commitMicros, long startMicros, Map<Long, TableHist
         .flatMap(history -> Stream.ofNullable(history.dropped()))
         .sorted(
             Comparator.comparingLong(TableHistory.DroppedTable::dropMicros)
+                .thenComparingInt(TableHistory.DroppedTable::dropIndex)
                 .thenComparingLong(dropped -> dropped.table().id())
                 .reversed())
         .toList();

@@ -19,6 +19,7 @@ final class RetentionEditor {
   private final WorkingMap<Long, TableHistory> histories;
   private final Map<Long, HistoryEditor> editors = new HashMap<>();
   private long startMicros;
+  private int dropCount;
 
   RetentionEditor(Retention retention, CatalogObjects objects, long clockMicros) {
     this.objects = objects;
@@ -37,14 +38,33 @@ final class RetentionEditor {
         : new HistoryEditor(TableHistory.EMPTY, commitMicros);
   }
 
+  void dropTable(Table table, String schemaName) {
+    editHistory(table).recordDrop(table, schemaName, dropCount++);
+  }
+
+  void withdrawLabel(Change.WithdrawLabel withdrawal) {
+    long tableId = withdrawal.tableId();
+    if (objects.findRelation(tableId).isPresent()) {
+      throw CatalogEditor.createConflict("another transaction has restored table %d", tableId);
+    }
+    // A released table has no rows left.
+    if (editors.containsKey(tableId) || histories.containsKey(tableId)) {
+      getEditor(tableId).recordWithdrawal(withdrawal.labelId());
+    }
+  }
+
   /** Returns a dropped table, which must then enter the catalog. */
-  Table undropTable(long tableId) {
+  Table undropTable(Change.UndropTable undrop) {
+    long tableId = undrop.tableId();
     return getEditor(tableId)
         .recordUndrop()
+        .filter(dropped -> dropped.withdrawnLabelIds().size() == undrop.withdrawnLabelCount())
+        .map(TableHistory.DroppedTable::table)
         .orElseThrow(
             () ->
                 CatalogEditor.createConflict(
-                    "dropped table %d was released, or restored by another transaction", tableId));
+                    "dropped table %d was released, or restored or changed by another transaction",
+                    tableId));
   }
 
   /** Returns whether the table is dropped, and thus has no other loads. */

@@ -5,6 +5,7 @@ import dev.trivet.storage.table.StoredLoad;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param removedStatistics of the rows from before the table was last empty, which reset its
  *     domains
  * @param absences when the table did not exist: before its creation, and between a drop and UNDROP
+ * @param layouts the earlier ones that {@code loads} have, oldest first
  */
 public record TableHistory(
     long startMicros,
@@ -36,9 +38,16 @@ public record TableHistory(
     List<StoredLoad> deletionLoads,
     @Nullable TableStatistics removedStatistics,
     List<TimeRange> absences,
+    List<PastLayout> layouts,
     @Nullable DroppedTable dropped) {
   static final TableHistory EMPTY =
-      new TableHistory(0, CommitLog.EMPTY, Map.of(), List.of(), List.of(), null, List.of(), null);
+      new TableHistory(
+          0, CommitLog.EMPTY, Map.of(), List.of(), List.of(), null, List.of(), List.of(), null);
+
+  public TableHistory {
+    // Snapshots of format 6 have none.
+    layouts = Objects.requireNonNullElse(layouts, List.of());
+  }
 
   /** Includes both ends. */
   public record TimeRange(long firstMicros, long lastMicros) {
@@ -63,8 +72,33 @@ public record TableHistory(
     }
   }
 
-  /** A table as it was when it was dropped. */
-  public record DroppedTable(Table table, String schemaName, long dropMicros) {}
+  /**
+   * A table as it was when it was dropped.
+   *
+   * @param dropIndex orders the drops of one entry; 0 in snapshots of format 6
+   * @param withdrawnLabelIds the labels that were withdrawn since, whose rows UNDROP deletes
+   */
+  public record DroppedTable(
+      Table table,
+      String schemaName,
+      long dropMicros,
+      int dropIndex,
+      List<Long> withdrawnLabelIds) {
+    public DroppedTable {
+      // Snapshots of format 6 have none.
+      withdrawnLabelIds = Objects.requireNonNullElse(withdrawnLabelIds, List.of());
+    }
+
+    DroppedTable withTable(Table newTable) {
+      return new DroppedTable(newTable, schemaName, dropMicros, dropIndex, withdrawnLabelIds);
+    }
+
+    DroppedTable withWithdrawal(long labelId) {
+      List<Long> labelIds =
+          Stream.concat(withdrawnLabelIds.stream(), Stream.of(labelId)).distinct().toList();
+      return new DroppedTable(table, schemaName, dropMicros, dropIndex, labelIds);
+    }
+  }
 
   /** Returns the loads whose files exist only for this history. */
   public Stream<StoredLoad> streamStoredLoads() {
@@ -94,6 +128,21 @@ public record TableHistory(
         .reduce(micros, Math::max);
   }
 
+  /** Returns the layout and the statistics of the rows that {@code table} had at {@code micros}. */
+  PastLayout getLayout(Table table, long micros) {
+    return layouts.stream()
+        .filter(past -> past.endMicros() > micros)
+        .findFirst()
+        .orElseGet(
+            () ->
+                new PastLayout(
+                    table.layout(), mergeStatistics(table, removedStatistics), Long.MAX_VALUE));
+  }
+
+  static TableStatistics mergeStatistics(Table table, @Nullable TableStatistics removed) {
+    return removed == null ? table.statistics() : table.statistics().merge(removed);
+  }
+
   TimeRange getCommitRange(long loadId) {
     return commitRanges.getOrDefault(loadId, TimeRange.RELEASED);
   }
@@ -108,16 +157,16 @@ public record TableHistory(
         deletionLoads.stream().map(mapper).toList(),
         removedStatistics,
         absences,
-        dropped == null
-            ? null
-            : new DroppedTable(
-                dropped.table.mapStoredLoads(mapper), dropped.schemaName, dropped.dropMicros));
+        layouts,
+        dropped == null ? null : dropped.withTable(dropped.table.mapStoredLoads(mapper)));
   }
 
   List<TableStatistics> listStatistics() {
-    return Stream.concat(
+    return Stream.of(
             Stream.ofNullable(removedStatistics),
+            layouts.stream().map(PastLayout::statistics),
             Stream.ofNullable(dropped).map(drop -> drop.table.statistics()))
+        .flatMap(Function.identity())
         .toList();
   }
 
@@ -131,12 +180,10 @@ public record TableHistory(
         deletionLoads,
         removedStatistics == null ? null : mapper.apply(removedStatistics),
         absences,
+        layouts.stream().map(past -> past.withStatistics(mapper.apply(past.statistics()))).toList(),
         dropped == null
             ? null
-            : new DroppedTable(
-                Indexer.TABLES.mapStatistics(dropped.table, mapper),
-                dropped.schemaName,
-                dropped.dropMicros));
+            : dropped.withTable(Indexer.TABLES.mapStatistics(dropped.table, mapper)));
   }
 
   /**
@@ -147,6 +194,8 @@ public record TableHistory(
       return Optional.empty();
     }
     List<RetainedLoad> keptLoads = loads.stream().filter(load -> load.endMicros > micros).toList();
+    long oldestMicros =
+        keptLoads.stream().mapToLong(RetainedLoad::endMicros).min().orElse(Long.MAX_VALUE);
     return Optional.of(
         new TableHistory(
             Math.max(startMicros, micros),
@@ -158,6 +207,7 @@ public record TableHistory(
             selectDeletionLoads(keptLoads, deletionLoads),
             keptLoads.isEmpty() ? null : removedStatistics,
             absences.stream().filter(range -> range.lastMicros >= micros).toList(),
+            layouts.stream().filter(past -> past.endMicros() >= oldestMicros).toList(),
             dropped));
   }
 

@@ -103,7 +103,12 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
 
   @Override
   public Table openPastTable(Table table, long micros) {
-    return pastTables.openTable(table, micros);
+    return pastTables.openTable(table, micros, session.transaction().getTransaction());
+  }
+
+  @Override
+  public CatalogState readLatestState(long micros) {
+    return pastTables.readLatestState(micros);
   }
 
   @Override

@@ -74,7 +74,7 @@ class TableRewriteTest extends ModelFixture {
   }
 
   @Test
-  void pastEndsAtAChangeOfTypeOrDistribution() throws SQLException {
+  void pastOutlastsAChangeOfTypeOrDistribution() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(2));
     executeSql("CREATE TABLE t (k int, v int); INSERT INTO t VALUES (1, NULL), (2, 2)");
     String first = "SELECT * FROM t" + readTimeClause() + " ORDER BY k";
@@ -86,12 +86,12 @@ class TableRewriteTest extends ModelFixture {
       executeSql("ALTER TABLE t ALTER k TYPE text USING 'k' || k");
       reader.assertRows("SELECT k + v FROM t", "4");
     }
-    getClient().assertError(first, "72000");
+    getClient().assertRows(first, "1|null|null", "2|2|null");
     String second = "SELECT * FROM t" + readTimeClause();
     executeSql("TRUNCATE t");
     getClient().assertRows(second, "k2|2|5");
     executeSql("ALTER TABLE t SET DISTRIBUTED BY (v)");
-    getClient().assertError(second, "72000");
+    getClient().assertRows(second, "k2|2|5");
   }
 
   @Test

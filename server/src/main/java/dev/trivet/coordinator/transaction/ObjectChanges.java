@@ -49,9 +49,15 @@ public final class ObjectChanges {
     transaction.stageChanges(plan.createLabelChanges());
   }
 
-  public void undropTable(Table table, long schemaId, long ownerId) {
+  public void undropTable(Table table, long schemaId, long ownerId, int withdrawnLabelCount) {
     transaction.requireReadRelation(schemaId, table.name());
-    transaction.stageChange(new Change.UndropTable(table.id(), schemaId, ownerId));
+    transaction.stageChange(
+        new Change.UndropTable(table.id(), schemaId, ownerId, withdrawnLabelCount));
+  }
+
+  /** See {@link Change.WithdrawLabel}. */
+  public void withdrawLabel(Table droppedTable, long labelId) {
+    transaction.stageChange(new Change.WithdrawLabel(droppedTable.id(), labelId));
   }
 
   public void createView(View view, boolean replace) {

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.transaction;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Change;
 import dev.trivet.catalog.PastRows;
 import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
@@ -10,32 +11,51 @@ import dev.trivet.catalog.TableHistory;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
+import dev.trivet.storage.table.StoredColumns;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * The past versions of tables that one statement reads, with the leases of their files. Each comes
- * from the latest catalog, so it is the same in every transaction. One thread uses this at a time.
+ * from the latest catalog, so its rows are the same in every transaction. One thread uses this at a
+ * time.
  */
 public final class PastTables implements AutoCloseable {
   private record Key(long tableId, long micros) {}
 
   private record Version(Table table, CatalogSnapshot snapshot) {}
 
+  private final Transactions transactions;
   private final Catalog catalog;
   private final Clock clock;
   private final Map<Key, Version> versions = new HashMap<>();
 
-  PastTables(Catalog catalog, Clock clock) {
-    this.catalog = catalog;
+  PastTables(Transactions transactions, Clock clock) {
+    this.transactions = transactions;
+    catalog = transactions.getCatalog();
     this.clock = clock;
   }
 
-  /** Returns the rows of {@code table} at {@code micros}, as a table with a negative id. */
-  public Table openTable(Table table, long micros) {
-    return versions.computeIfAbsent(new Key(table.id(), micros), _ -> openVersion(table, micros))
+  /** Returns the latest committed state, which has every entry up to {@code micros}. */
+  public CatalogState readLatestState(long micros) {
+    advanceCommitTime(micros);
+    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
+      return snapshot.getState();
+    }
+  }
+
+  /**
+   * Returns the rows of {@code table} at {@code micros}, as a table with a negative id. Its columns
+   * follow the uncommitted changes of {@code transaction}.
+   */
+  public Table openTable(Table table, long micros, Transaction transaction) {
+    return versions.computeIfAbsent(
+            new Key(table.id(), micros), _ -> openVersion(table, micros, transaction))
         .table;
   }
 
@@ -57,14 +77,53 @@ public final class PastTables implements AutoCloseable {
     versions.clear();
   }
 
-  private Version openVersion(Table table, long micros) {
+  private Version openVersion(Table table, long micros, Transaction transaction) {
     advanceCommitTime(micros);
     // Workers cache the copies of small tables by id, for the queries of all coordinators.
     long pastId = ThreadLocalRandom.current().nextLong(Long.MIN_VALUE, Integer.MIN_VALUE);
     CatalogSnapshot snapshot =
         catalog.openTableSnapshot(
-            latest -> selectRows(latest.getState(), table, micros).createTable(pastId));
+            latest ->
+                createTable(
+                    selectRows(latest.getState(), table, micros), pastId, table, transaction));
     return new Version(snapshot.getTable(pastId), snapshot);
+  }
+
+  private static Table createTable(
+      PastRows rows, long pastId, Table seen, Transaction transaction) {
+    Table latest = rows.table();
+    List<Integer> oldIndexes =
+        new ArrayList<>(IntStream.range(0, latest.layout().columns().size()).boxed().toList());
+    List<Change> changes =
+        transaction.listDefinitionChanges().stream()
+            .filter(change -> changesColumns(change, seen.id()))
+            .toList();
+    if (changes.isEmpty()) {
+      return rows.createTable(pastId, latest.layout(), oldIndexes);
+    }
+    Optional<Table> base = transaction.getCommittedState().findRetainedTable(seen.id());
+    if (base.filter(table -> table.alterationCount() == latest.alterationCount()).isEmpty()) {
+      throw new TrivetException(
+          SqlState.SERIALIZATION_FAILURE,
+          "another transaction has altered table \"%s\"".formatted(seen.name()));
+    }
+    for (Change change : changes) {
+      if (change instanceof Change.AddColumn) {
+        oldIndexes.add(StoredColumns.ABSENT);
+      } else if (change instanceof Change.DropColumn drop) {
+        oldIndexes.remove(/* index */ drop.columnIndex());
+      }
+    }
+    return rows.createTable(pastId, seen.layout(), oldIndexes);
+  }
+
+  private static boolean changesColumns(Change change, long tableId) {
+    return switch (change) {
+      case Change.AddColumn add -> add.tableId() == tableId;
+      case Change.DropColumn drop -> drop.tableId() == tableId;
+      case Change.RenameColumn rename -> rename.tableId() == tableId;
+      default -> false;
+    };
   }
 
   /**
@@ -79,7 +138,7 @@ public final class PastTables implements AutoCloseable {
           SqlState.INVALID_PARAMETER_VALUE,
           "the time %s is in the future".formatted(Retention.toInstant(micros)));
     }
-    catalog.commitChanges(List.of());
+    var _ = transactions.reserveId(List.of());
   }
 
   private PastRows selectRows(CatalogState state, Table seen, long micros) {

@@ -144,6 +144,10 @@ public final class Transaction implements AutoCloseable {
     getReadSet().requireReadRelation(RelationKeys.createKey(schemaId, name));
   }
 
+  List<Change> listDefinitionChanges() {
+    return List.copyOf(definitionChanges);
+  }
+
   public ObjectChanges getObjectChanges() {
     return new ObjectChanges(this, getReadSet());
   }

@@ -5,14 +5,18 @@ import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableHistory;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import java.util.List;
+import java.util.Objects;
 
 /** UNDROP TABLE, which restores the table of that name that was dropped last. */
 public record UndropTableHandler(QualifiedName name) implements DefinitionHandler {
+  public record Target(Schema schema, TableHistory.DroppedTable dropped) {}
+
   @Override
   public String getTag() {
     return "UNDROP TABLE";
@@ -20,18 +24,30 @@ public record UndropTableHandler(QualifiedName name) implements DefinitionHandle
 
   @Override
   public void stageChanges(DefinitionContext context, Transaction transaction) {
+    Target target = getTarget(context);
+    Table table = target.dropped.table();
+    AccessControl access = context.getAccess();
+    access.checkPrivilege(table, Privilege.OWN);
+    access.checkPrivilege(target.schema, Privilege.CREATE);
+    Precondition.SameDrop.findDrop(transaction.getCommittedState(), table.id())
+        .ifPresent(transaction::addPrecondition);
+    transaction
+        .getObjectChanges()
+        .undropTable(
+            table,
+            target.schema.id(),
+            access.getRole().id(),
+            target.dropped.withdrawnLabelIds().size());
+  }
+
+  /** Returns the table that the statement restores, and its schema. */
+  public Target getTarget(DefinitionContext context) {
     for (Schema schema : context.getResolver().listSchemas(name)) {
       List<Table> tables = context.getResolver().listDroppedTables(schema, name);
       if (!tables.isEmpty()) {
-        AccessControl access = context.getAccess();
-        access.checkPrivilege(tables.getFirst(), Privilege.OWN);
-        access.checkPrivilege(schema, Privilege.CREATE);
-        Precondition.SameDrop.findDrop(transaction.getCommittedState(), tables.getFirst().id())
-            .ifPresent(transaction::addPrecondition);
-        transaction
-            .getObjectChanges()
-            .undropTable(tables.getFirst(), schema.id(), access.getRole().id());
-        return;
+        TableHistory history =
+            context.getSnapshot().getState().retention().getHistory(tables.getFirst().id());
+        return new Target(schema, Objects.requireNonNull(history.dropped()));
       }
     }
     context.getResolver().checkSchemaExists(name);

@@ -57,7 +57,9 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
       case Statement.RenameSchema rename -> adapter.apply(new RenameSchemaHandler(rename));
       case Statement.DropSchemas drop -> adapter.apply(new DropSchemasHandler(drop));
       case Statement.Truncate truncate -> adapter.apply(new TruncateHandler(truncate));
-      case Statement.UndropTable undrop -> adapter.apply(new UndropTableHandler(undrop.table()));
+      case Statement.UndropTable undrop ->
+          new UndropStatementHandler(
+              new UndropTableHandler(undrop.table()), parsed.estimateRetainedBytes());
       case Statement.AlterSystem alter -> new AlterSystemHandler(alter);
       case Statement.Comment comment -> adapter.apply(new CommentHandler(comment));
       case Statement.CreateUser create -> adapter.apply(new CreateUserHandler(create));

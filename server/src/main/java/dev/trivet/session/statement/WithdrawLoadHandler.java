@@ -2,7 +2,9 @@ package dev.trivet.session.statement;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableHistory.DroppedTable;
 import dev.trivet.columnar.Bytes;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
@@ -31,21 +33,41 @@ record WithdrawLoadHandler(Statement.Call call) implements StatementHandler {
     Transaction transaction = context.beginWrite("trivet.withdraw_load");
     String name = bindLabel(context);
     CatalogState.LabelCommit label = getLabel(name, context);
+    // Each deletion renews the snapshot, in which a table can have moved to the other list.
+    List<DroppedTable> droppedTables =
+        context.getSnapshot().getState().retention().listDroppedTables();
     for (Table table : context.getSnapshot().getTables()) {
       // Up to catalog format 6, a refresh could record the state of its view under a label.
       if (label.tableIds().contains(table.id()) && !table.isInternal()) {
-        long labelId = getRowLabelId(name, label, table);
-        RowChange change = changes.beginChange(transaction, table);
-        Target target = Target.create(context, context.getSnapshot().getTable(table.id()));
-        BoundQuery query = target.context().createBinder().bindWithdrawal(target.table(), labelId);
-        long rowCount = changes.deleteRows(change, changes.createRun(target, query));
+        deleteRows(changes, transaction, table, getRowLabelId(name, label, table));
+      }
+    }
+    for (DroppedTable dropped : droppedTables) {
+      Table table = dropped.table();
+      if (label.tableIds().contains(table.id())) {
+        // The grants on a dropped table can no longer be revoked, so they do not count.
+        context.getAccess().checkPrivilege(table, Privilege.OWN);
+        transaction.getObjectChanges().withdrawLabel(table, getRowLabelId(name, label, table));
         context
             .getSession()
             .client()
-            .sendNotice("withdrew %d rows from table \"%s\"".formatted(rowCount, table.name()));
+            .sendNotice("withdrew the load from dropped table \"%s\"".formatted(table.name()));
       }
     }
     return Result.ofTag("CALL");
+  }
+
+  static void deleteRows(
+      RowChangeCommands changes, Transaction transaction, Table table, long labelId) {
+    StatementContext context = changes.context();
+    RowChange change = changes.beginChange(transaction, table);
+    Target target = Target.create(context, context.getSnapshot().getTable(table.id()));
+    BoundQuery query = target.context().createBinder().bindWithdrawal(target.table(), labelId);
+    long rowCount = changes.deleteRows(change, changes.createRun(target, query));
+    context
+        .getSession()
+        .client()
+        .sendNotice("withdrew %d rows from table \"%s\"".formatted(rowCount, table.name()));
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
@@ -9,6 +11,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.QualifiedName;
@@ -16,10 +19,14 @@ import dev.trivet.sql.ast.SqlExpression;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Binds a table with FOR SYSTEM_TIME AS OF. */
 record PastTableBinder(BindContext context) {
   private static final String CLAUSE = "FOR SYSTEM_TIME AS OF";
+
+  /** A table that is not in the statement's snapshot, and the privilege that its reader needs. */
+  private record OtherTable(Table table, Privilege privilege) {}
 
   Source bindTable(FromItem.PastTable item, Scope scope) {
     QualifiedName name = NameResolver.truncateName(item.name());
@@ -29,15 +36,14 @@ record PastTableBinder(BindContext context) {
     context.getPlans().countTable();
     context.markPastRead();
     OptionalLong micros = evaluateTime(item.time());
-    Optional<Table> dropped = findDroppedTable(item.name(), micros);
-    Table table = dropped.orElseGet(() -> getCurrentTable(item.name()));
-    // The grants on a dropped table can no longer be revoked, so they do not count.
+    Optional<OtherTable> other = findOtherTable(item.name(), micros);
+    Table table = other.map(OtherTable::table).orElseGet(() -> getCurrentTable(item.name()));
     context
         .getRelationUses()
         .add(
             new RelationUse(
                 table,
-                dropped.isPresent() ? Privilege.OWN : Privilege.SELECT,
+                other.map(OtherTable::privilege).orElse(Privilege.SELECT),
                 null,
                 name.position()));
     Table rows =
@@ -75,22 +81,44 @@ record PastTableBinder(BindContext context) {
   }
 
   /**
-   * Returns the dropped table that had {@code name} at that time, unless the current one existed.
+   * Returns the table that had {@code name} at that time, unless the statement's own one existed.
+   * Only the latest committed state knows that: the statement's snapshot may be older than the
+   * time, and its uncommitted drops have no time yet.
    */
-  private Optional<Table> findDroppedTable(QualifiedName name, OptionalLong micros) {
+  private Optional<OtherTable> findOtherTable(QualifiedName name, OptionalLong micros) {
     NameResolver resolver = context.getResolver();
-    Retention retention = context.getSnapshot().getState().retention();
-    Predicate<StoredRelation> existed =
-        relation -> micros.stream().allMatch(retention.getHistory(relation.id())::existedAt);
+    CatalogState seen = context.getSnapshot().getState();
+    CatalogState latest =
+        micros.isPresent() ? context.getSession().readLatestState(micros.getAsLong()) : seen;
+    Predicate<Table> existed =
+        table ->
+            latest.findRetainedTable(table.id()).isPresent()
+                && micros.stream().allMatch(latest.retention().getHistory(table.id())::existedAt);
     Optional<StoredRelation> current = resolver.findRelation(name);
-    if (current.filter(existed).isPresent()) {
+    if (current.isPresent() && (!(current.get() instanceof Table table) || existed.test(table))) {
       return Optional.empty();
     }
     return resolver.listSchemas(name).stream()
         .filter(schema -> current.isEmpty() || current.get().getSchemaId() == schema.id())
-        .flatMap(schema -> resolver.listDroppedTables(schema, name).stream())
-        .filter(existed)
+        .flatMap(
+            schema -> Stream.of(seen, latest).flatMap(state -> streamTables(state, schema, name)))
+        // A table that the statement sees under another name keeps that name.
+        .filter(other -> seen.findRelation(other.table.id()).isEmpty() && existed.test(other.table))
         .findFirst();
+  }
+
+  /** Returns the live and the dropped tables of this name in {@code state}. */
+  private Stream<OtherTable> streamTables(CatalogState state, Schema schema, QualifiedName name) {
+    String key = RelationKeys.createKey(schema.id(), Identifiers.truncateName(name.name()));
+    NameResolver resolver =
+        context.getSession().createResolver(context.getSnapshot().withState(state, () -> {}));
+    // The grants on a dropped table can no longer be revoked, so they do not count.
+    return Stream.concat(
+        Stream.ofNullable(state.tables().get(key))
+            .filter(table -> Retention.coversTable(table, state.database()))
+            .map(table -> new OtherTable(table, Privilege.SELECT)),
+        resolver.listDroppedTables(schema, name).stream()
+            .map(table -> new OtherTable(table, Privilege.OWN)));
   }
 
   private Table getCurrentTable(QualifiedName name) {

@@ -2,6 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.Table;
 import dev.trivet.sql.SearchPath;
@@ -84,6 +85,11 @@ public interface SessionContext {
    * scan.
    */
   default Table openPastTable(Table table, long micros) {
+    throw SqlException.unsupported("FOR SYSTEM_TIME AS OF", 0);
+  }
+
+  /** Returns the latest committed state, which has every commit up to {@code micros}. */
+  default CatalogState readLatestState(long micros) {
     throw SqlException.unsupported("FOR SYSTEM_TIME AS OF", 0);
   }
 

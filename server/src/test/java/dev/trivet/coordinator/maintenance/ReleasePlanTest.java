@@ -120,7 +120,7 @@ class ReleasePlanTest {
             Map.of(),
             describeWorker("a", NodeState.READY, 1),
             describeWorker("b", NodeState.READY, 1));
-    commitChanges(new Change.UndropTable(1, ObjectIds.PUBLIC_SCHEMA, ADMIN.id()));
+    commitChanges(new Change.UndropTable(1, ObjectIds.PUBLIC_SCHEMA, ADMIN.id(), 0));
     assertThatThrownBy(() -> commitPlan(plan)).hasMessageContaining("dropped or restored");
   }
 
