@@ -68,7 +68,7 @@ public final class SpaceGuard {
     while (true) {
       Inventory inventory = storage.listInventory();
       TableSpace space = inventory.space();
-      if (space.equals(TableSpace.UNKNOWN)) {
+      if (space.capacityBytes() == 0) {
         return;
       }
       capacityBytes = space.capacityBytes();

@@ -1,5 +1,7 @@
 package dev.trivet.cluster;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Retention;
@@ -69,6 +71,58 @@ class LiveDiskFailureTest extends MountFixture {
     executeSql("INSERT INTO other VALUES (1)");
     executeSql("INSERT INTO other VALUES (2)");
     assertRoundsRetainRows();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"62, true", "72, true", "72, false"})
+  void replacementOfAFullDiskEndsAndReleasesNoRetainedRows(int usedPercent, boolean isStopped)
+      throws Exception {
+    startWithDroppedTable(2);
+    Disk firstDisk = cluster.getNode("worker-0").getDisks().getFirst();
+    long capacityBytes = firstDisk.listFileSizes().sum() * 100 / usedPercent;
+    List<String> oldNames = firstDisk.list("loads");
+    if (isStopped) {
+      // No repair starts before the capacities are set.
+      cluster.getWorkerIds().forEach(cluster::killNode);
+    } else {
+      cluster.killNode("worker-1");
+    }
+    Path mountPoint = listMountPoints().getFirst();
+    mountFileSystem(mountPoint, "replacement");
+    DiskFormatter.formatDirectory(mountPoint);
+    if (isStopped) {
+      cluster.startNode("worker-0");
+    }
+    List<Disk> disks = cluster.getNode("worker-0").getDisks();
+    disks.forEach(disk -> disk.setCapacityBytes(capacityBytes));
+    cluster.startNode("worker-1");
+
+    InProcessCluster.waitUntil(
+        "the old parts are deleted",
+        () -> disks.getFirst().list("loads").stream().noneMatch(oldNames::contains));
+    waitForExactlyTwoCopies();
+    assertRoundsRetainRows();
+  }
+
+  @Test
+  void partsOfFilesThatWereDeletedWithoutTheirDiskAreDeletedAfterItsMount() throws Exception {
+    startWithDroppedTable(2);
+    Path mountPoint = listMountPoints().getFirst();
+    Disk firstDisk = cluster.getNode("worker-0").getDisks().getFirst();
+    List<String> firstNames = firstDisk.list("loads");
+    List<String> absentNames = new Disk(mountPoint).list("loads");
+    assertThat(absentNames).isNotEmpty().hasSameSizeAs(firstNames);
+    mountFileSystem(mountPoint, PARENT);
+    InProcessCluster.waitUntil(
+        "repair has replaced the files",
+        () -> firstDisk.list("loads").stream().noneMatch(firstNames::contains));
+    // The leader learns of the new files only after the old ones are deleted.
+    cluster.waitUntilReady();
+
+    mountFileSystem(mountPoint, DISK);
+    InProcessCluster.waitUntil(
+        "the other parts are deleted",
+        () -> new Disk(mountPoint).list("loads").stream().noneMatch(absentNames::contains));
   }
 
   private void startWithDroppedTable(int diskCount) throws Exception {

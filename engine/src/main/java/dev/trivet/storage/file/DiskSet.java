@@ -24,6 +24,7 @@ public final class DiskSet {
   private final List<Disk> disks;
   private final Sizing sizing;
   private final RecentFailures<Disk> failedDisks = new RecentFailures<>();
+  private final RecentFailures<Disk> fullDisks = new RecentFailures<>();
   private final AtomicInteger rotation = new AtomicInteger();
   private volatile DiskCheck check = new DiskCheck() {};
 
@@ -75,21 +76,27 @@ public final class DiskSet {
   }
 
   /**
-   * Measures the disks that new files use. A disk that cannot tell, or whose directory is on
-   * another file system now, counts with neither its free space nor its share of {@code
-   * bytesByDisk}.
+   * Measures the disks that new files use, and those that they avoid only for being full. A disk
+   * that cannot tell, or whose directory is on another file system now, counts with none of its
+   * sizes.
    */
-  TableSpace measureSpace(Map<Disk, Long> bytesByDisk) {
+  TableSpace measureSpace(Map<Disk, Long> storedBytesByDisk, Map<Disk, Long> damagedBytesByDisk) {
+    List<Disk> usableDisks = listUsableDisks();
     long freeBytes = 0;
     long storedBytes = 0;
-    for (Disk disk : listUsableDisks()) {
+    long damagedBytes = 0;
+    boolean hasAllDisks = true;
+    for (Disk disk : disks) {
       OptionalLong diskBytes = disk.findFreeBytes();
-      if (diskBytes.isPresent() && check.isOnAcceptedFileSystem(disk)) {
+      if (diskBytes.isEmpty() || !check.isOnAcceptedFileSystem(disk)) {
+        hasAllDisks = false;
+      } else if (usableDisks.contains(disk) || fullDisks.contains(disk)) {
         freeBytes += diskBytes.getAsLong();
-        storedBytes += bytesByDisk.getOrDefault(disk, 0L);
+        storedBytes += storedBytesByDisk.getOrDefault(disk, 0L);
+        damagedBytes += damagedBytesByDisk.getOrDefault(disk, 0L);
       }
     }
-    return new TableSpace(freeBytes, freeBytes + storedBytes);
+    return new TableSpace(freeBytes, freeBytes + storedBytes + damagedBytes, damagedBytes, hasAllDisks);
   }
 
   /** Returns the accepted disks without a recent failure, or all of them if each has one. */
@@ -137,6 +144,9 @@ public final class DiskSet {
       if (isDiskFailure(e)) {
         LOG.warn("a write to disk {} failed: {}", disk.getRoot(), e.getMessage());
         failedDisks.add(disk);
+        if (e.getSqlState() == SqlState.DISK_FULL) {
+          fullDisks.add(disk);
+        }
       }
       throw e;
     }

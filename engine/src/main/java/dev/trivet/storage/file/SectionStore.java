@@ -103,17 +103,32 @@ public final class SectionStore {
       return fileIds;
     }
 
+    /** Returns the files without an intact section. */
+    Collection<StripedFile> listDamagedFiles() {
+      if (corruptBuckets.isEmpty() && retainedFileIds.isEmpty()) {
+        return List.of();
+      }
+      Map<Long, StripedFile> damaged = new HashMap<>(files);
+      streamIntactSections().forEach(section -> damaged.remove(section.file().fileId()));
+      return damaged.values();
+    }
+
     Stream<Section> streamIntactSections() {
       return sections.values().stream()
           .filter(section -> !corruptBuckets.contains(section.bucket()));
     }
   }
 
+  private record Part(Disk disk, String name) {}
+
   private final DiskSet disks;
   private final StorageMemory memory;
   private final Map<Long, LoadFiles> loads = new HashMap<>();
   private final DeletedSections deletedSections = new DeletedSections();
   private final AtomicBoolean hasNewCorruption = new AtomicBoolean();
+
+  /** The parts of deleted files that were not on their disks then, and that a mount can restore. */
+  private final Set<Part> undeletedParts = ConcurrentHashMap.newKeySet();
 
   /** Starts from the time, so that identifiers also grow across a disk that was absent. */
   private final AtomicLong lastFileId =
@@ -153,7 +168,7 @@ public final class SectionStore {
   /**
    * Marks the sections of each file that has a part which its disk no longer lists. Reads do not
    * show an unmounted, replaced or emptied disk while they are served from a cache. Returns whether
-   * one of them was intact.
+   * one of them was intact. It also deletes the parts of deleted files that have reappeared.
    */
   public boolean markMissingFiles() {
     // A file that is in the store before the listing has been renamed to its final name.
@@ -162,6 +177,12 @@ public final class SectionStore {
       files = loads.values().stream().flatMap(load -> load.files.values().stream()).toList();
     }
     Map<Disk, Set<String>> namesByDisk = recovery.listPartNames();
+    for (Part part : undeletedParts) {
+      if (namesByDisk.getOrDefault(part.disk, Set.of()).contains(part.name)) {
+        undeletedParts.remove(part);
+        part.disk.discardFile(part.name);
+      }
+    }
     boolean hasMarkedSection = false;
     for (StripedFile file : files) {
       for (Map.Entry<Integer, Disk> part : file.parts().entrySet()) {
@@ -236,16 +257,23 @@ public final class SectionStore {
   }
 
   public TableSpace measureSpace() {
-    Map<Disk, Long> bytesByDisk = new HashMap<>();
+    Map<Disk, Long> storedBytesByDisk = new HashMap<>();
+    List<StripedFile> damagedFiles = new ArrayList<>();
     synchronized (this) {
-      loads
-          .values()
-          .forEach(
-              load ->
-                  load.bytesByDisk.forEach(
-                      (disk, bytes) -> bytesByDisk.merge(disk, bytes, Long::sum)));
+      for (LoadFiles load : loads.values()) {
+        load.bytesByDisk.forEach((disk, bytes) -> storedBytesByDisk.merge(disk, bytes, Long::sum));
+        damagedFiles.addAll(load.listDamagedFiles());
+      }
     }
-    return disks.measureSpace(bytesByDisk);
+    Map<Disk, Long> damagedBytesByDisk = new HashMap<>();
+    for (StripedFile file : damagedFiles) {
+      file.parts()
+          .forEach(
+              (part, disk) ->
+                  DiskSet.tryRead(() -> disk.getFileSize(file.getPartName(part)))
+                      .ifPresent(bytes -> damagedBytesByDisk.merge(disk, bytes, Long::sum)));
+    }
+    return disks.measureSpace(storedBytesByDisk, damagedBytesByDisk);
   }
 
   /** Returns the intact and suspect sections of each of a load's files that is not retained. */
@@ -346,7 +374,7 @@ public final class SectionStore {
           .forEach(load::putSection);
       unusedFiles = removeUnusedFiles(loadId, load);
     }
-    unusedFiles.forEach(StripedFile::delete);
+    unusedFiles.forEach(this::deleteFile);
   }
 
   /** Describes those of {@code buckets} that have a section. */
@@ -375,7 +403,7 @@ public final class SectionStore {
       }
       unusedFiles = removeUnusedFiles(loadId, load);
     }
-    unusedFiles.forEach(StripedFile::delete);
+    unusedFiles.forEach(this::deleteFile);
   }
 
   public synchronized List<Section> listIntactSections() {
@@ -451,6 +479,14 @@ public final class SectionStore {
     }
     load.retainedFileIds.addAll(load.findEmptyFileIds());
     updateMemory(load);
+  }
+
+  private void deleteFile(StripedFile file) {
+    file.parts().entrySet().stream()
+        .map(part -> new Part(part.getValue(), file.getPartName(part.getKey())))
+        .filter(part -> !part.disk.exists(part.name))
+        .forEach(undeletedParts::add);
+    file.delete();
   }
 
   private LoadFiles addFile(StripedFile file) {

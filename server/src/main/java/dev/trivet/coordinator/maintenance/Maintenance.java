@@ -332,6 +332,8 @@ public final class Maintenance implements AutoCloseable {
                 activity,
                 inventory.excludeSections(protectedIds),
                 repairs.loadIds());
+        new DamagedFiles(snapshot.getState(), inventory.excludeSections(protectedIds))
+            .deleteObstructingFiles(round);
         if (new HistoryReleaser(catalog, node.getClock())
             .releaseHistory(
                 snapshot.getState(), activity.leases(), inventory, membership.getWorkers())) {

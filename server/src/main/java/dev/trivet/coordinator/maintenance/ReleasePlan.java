@@ -162,11 +162,11 @@ final class ReleasePlan {
   }
 
   /**
-   * Files that are neither retained nor {@code isUsed} count as free, because a round deletes them.
+   * Files that are neither retained nor {@code isUsed} count as free, because a round deletes them. So do damaged files.
    */
   private void freeSpace(String nodeId, Inventory inventory, LongPredicate isUsed) {
     TableSpace space = inventory.space();
-    double missingBytes = space.computeShortageBytes(MIN_FREE_FRACTION);
+    double missingBytes = space.computeShortageBytes(MIN_FREE_FRACTION) - space.damagedBytes();
     if (missingBytes <= 0) {
       return;
     }
