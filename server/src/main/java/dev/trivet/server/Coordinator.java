@@ -1,5 +1,7 @@
 package dev.trivet.server;
 
+import dev.trivet.coordinator.membership.ClusterClock;
+import java.util.stream.Stream;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.catalog.User;
@@ -65,12 +67,21 @@ public final class Coordinator implements AutoCloseable {
             .getMembership();
     stalls =
         node.addService(new StallDetector(transport, membership, config.timing().failureTimeout()));
+    ClusterClock clusterClock =
+        node.addService(
+            new ClusterClock(
+                transport,
+                node.getClock(),
+                () ->
+                    Stream.concat(
+                        config.getCoordinatorIds().stream(),
+                        membership.getUpWorkers().stream().map(WorkerStatus::getNodeId))));
     catalog =
         node.addService(
             new RaftCatalog(
                 transport,
                 node.getDisks().getFirst(),
-                node.getClock(),
+                clusterClock,
                 config.getCoordinatorIds(),
                 config.timing().failureTimeout()));
     rollbackGuard = node.addService(new RollbackGuard(node, catalog, membership));

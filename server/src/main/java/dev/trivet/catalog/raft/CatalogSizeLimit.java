@@ -86,6 +86,7 @@ public final class CatalogSizeLimit {
           Change.DropUser _,
           Change.TruncateTable _,
           Change.DeleteRows _,
+          Change.WithdrawLabel _,
           Change.ReleaseHistory _,
           Change.Require _,
           Change.RequireEpoch _,

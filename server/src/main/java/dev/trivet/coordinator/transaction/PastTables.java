@@ -10,7 +10,6 @@ import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableHistory;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Clock;
 import dev.trivet.storage.table.StoredColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,13 +31,11 @@ public final class PastTables implements AutoCloseable {
 
   private final Transactions transactions;
   private final Catalog catalog;
-  private final Clock clock;
   private final Map<Key, Version> versions = new HashMap<>();
 
-  PastTables(Transactions transactions, Clock clock) {
+  PastTables(Transactions transactions) {
     this.transactions = transactions;
     catalog = transactions.getCatalog();
-    this.clock = clock;
   }
 
   /** Returns the latest committed state, which has every entry up to {@code micros}. */
@@ -133,7 +130,7 @@ public final class PastTables implements AutoCloseable {
     if (micros <= catalog.getLocalState().retention().commitMicros()) {
       return;
     }
-    if (micros > clock.getEpochMicros()) {
+    if (micros > catalog.getEpochMicros()) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE,
           "the time %s is in the future".formatted(Retention.toInstant(micros)));
@@ -145,7 +142,7 @@ public final class PastTables implements AutoCloseable {
     long startMicros =
         Math.max(
             state.retention().getStartMicros(seen.id()),
-            Retention.computeExpiryMicros(state, clock.getEpochMicros()));
+            Retention.computeExpiryMicros(state, catalog.getEpochMicros()));
     if (micros < startMicros) {
       throw new TrivetException(
           SqlState.SNAPSHOT_TOO_OLD,

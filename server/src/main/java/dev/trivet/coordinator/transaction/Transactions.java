@@ -201,7 +201,7 @@ public final class Transactions {
   }
 
   public PastTables createPastTables() {
-    return new PastTables(this, clock);
+    return new PastTables(this);
   }
 
   public TemporarySchemas getTemporarySchemas() {
