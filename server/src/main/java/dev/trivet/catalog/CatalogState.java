@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import dev.trivet.catalog.Change.ConfirmRemoval;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.cpu.TimeSlice;
@@ -48,7 +49,7 @@ public record CatalogState(
     Map<Long, LoadRecord> runningLoads,
     List<LoadRecord> loadHistory,
     Map<String, LabelCommit> labels,
-    Change.@Nullable ConfirmRemoval lastRemoval,
+    @Nullable ConfirmRemoval lastRemoval,
     boolean lacksSingleRecord,
     RemovalState removals,
     Map<String, List<DiskRecord>> disksByNode,

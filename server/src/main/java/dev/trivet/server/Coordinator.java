@@ -1,7 +1,5 @@
 package dev.trivet.server;
 
-import dev.trivet.coordinator.membership.ClusterClock;
-import java.util.stream.Stream;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.catalog.User;
@@ -15,6 +13,7 @@ import dev.trivet.coordinator.maintenance.LeaderLinkMonitor;
 import dev.trivet.coordinator.maintenance.LegacyDirectoryVerifier;
 import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.maintenance.RollbackGuard;
+import dev.trivet.coordinator.membership.ClusterClock;
 import dev.trivet.coordinator.membership.CoordinatorLease;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
@@ -44,6 +43,7 @@ import dev.trivet.web.WebServer;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A running coordinator: a member of the catalog that serves clients. Several can share a JVM. */
 public final class Coordinator implements AutoCloseable {

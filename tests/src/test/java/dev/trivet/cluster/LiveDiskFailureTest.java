@@ -1,7 +1,5 @@
 package dev.trivet.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Retention;
@@ -11,9 +9,11 @@ import dev.trivet.io.disk.DiskFault;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk of a running worker is replaced, emptied, detached or unwritable. */

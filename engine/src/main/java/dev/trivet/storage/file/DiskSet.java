@@ -96,7 +96,8 @@ public final class DiskSet {
         damagedBytes += damagedBytesByDisk.getOrDefault(disk, 0L);
       }
     }
-    return new TableSpace(freeBytes, freeBytes + storedBytes + damagedBytes, damagedBytes, hasAllDisks);
+    return new TableSpace(
+        freeBytes, freeBytes + storedBytes + damagedBytes, damagedBytes, hasAllDisks);
   }
 
   /** Returns the accepted disks without a recent failure, or all of them if each has one. */

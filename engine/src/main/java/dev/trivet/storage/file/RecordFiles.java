@@ -70,6 +70,7 @@ public final class RecordFiles {
         return Optional.of(Serialization.fromBytes(Arrays.copyOf(bytes, length), type));
       }
     } catch (TrivetException e) {
+      PeerCalls.checkNotCanceled(e);
       LOG.error("ignoring {}: {}", disk.getRoot().resolve(name), e.getMessage());
     }
     return Optional.empty();

@@ -177,7 +177,7 @@ public final class SectionStore {
       files = loads.values().stream().flatMap(load -> load.files.values().stream()).toList();
     }
     Map<Disk, Set<String>> namesByDisk = recovery.listPartNames();
-    for (Part part : undeletedParts) {
+    for (Part part : List.copyOf(undeletedParts)) {
       if (namesByDisk.getOrDefault(part.disk, Set.of()).contains(part.name)) {
         undeletedParts.remove(part);
         part.disk.discardFile(part.name);

@@ -9,10 +9,13 @@ package dev.trivet.storage.table;
  * @param hasAllDisks whether every data directory has its accepted disk, so that no mount can
  *     complete those files
  */
-public record TableSpace(long freeBytes, long capacityBytes, long damagedBytes, boolean hasAllDisks) {
+public record TableSpace(
+    long freeBytes, long capacityBytes, long damagedBytes, boolean hasAllDisks) {
   public static final TableSpace UNKNOWN = new TableSpace(0, 0, 0, false);
 
-  /** Returns the bytes to delete until {@code freeFraction} of the capacity is free, if positive. */
+  /**
+   * Returns the bytes to delete until {@code freeFraction} of the capacity is free, if positive.
+   */
   public double computeShortageBytes(double freeFraction) {
     return freeFraction * capacityBytes - freeBytes;
   }

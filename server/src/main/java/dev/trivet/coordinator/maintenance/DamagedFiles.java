@@ -41,7 +41,8 @@ record DamagedFiles(CatalogState state, ClusterInventory inventory) {
         && space.computeShortageBytes(SpaceGuard.MIN_FREE_FRACTION) > 0;
   }
 
-  private void deleteCopies(MaintenanceRound round, StoredLoad load, Map<String, LoadInventory> copies) {
+  private void deleteCopies(
+      MaintenanceRound round, StoredLoad load, Map<String, LoadInventory> copies) {
     ReplicaMap map = state.getReplicaMap(load);
     BiPredicate<String, Integer> isConfirmed =
         round.confirmCopies(
@@ -63,7 +64,9 @@ record DamagedFiles(CatalogState state, ClusterInventory inventory) {
                     round.id(),
                     load.loadId(),
                     BucketSet.of(
-                        copy.suspectBuckets().stream().filter(load.buckets()::contains).filter(hasCopy)),
+                        copy.suspectBuckets().stream()
+                            .filter(load.buckets()::contains)
+                            .filter(hasCopy)),
                     releasesFiles)));
     round.callWorkers(requests);
   }

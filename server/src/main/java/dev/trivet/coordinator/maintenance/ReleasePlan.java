@@ -162,7 +162,8 @@ final class ReleasePlan {
   }
 
   /**
-   * Files that are neither retained nor {@code isUsed} count as free, because a round deletes them. So do damaged files.
+   * Files that are neither retained nor {@code isUsed} count as free, because a round deletes them.
+   * So do damaged files.
    */
   private void freeSpace(String nodeId, Inventory inventory, LongPredicate isUsed) {
     TableSpace space = inventory.space();

@@ -3,8 +3,8 @@ package dev.trivet.coordinator.membership;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.network.Transport;
-import dev.trivet.node.ReadClock;
 import dev.trivet.node.PeriodicTask;
+import dev.trivet.node.ReadClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -37,13 +37,19 @@ public final class ClusterClock implements Clock, AutoCloseable {
   private final Supplier<Stream<String>> streamNodeIds;
   private final PeriodicTask polls;
 
-  /** Each peer's time minus the local monotonic time, which no change of a clock affects; sorted. */
+  /**
+   * Each peer's time minus the local monotonic time, which no change of a clock affects; sorted.
+   */
   private volatile long[] offsetMicros = {};
 
   private boolean isSkewed;
 
-  /** Compares {@code localClock} with the first few of {@code streamNodeIds}, at once and then periodically. */
-  public ClusterClock(Transport transport, Clock localClock, Supplier<Stream<String>> streamNodeIds) {
+  /**
+   * Compares {@code localClock} with the first few of {@code streamNodeIds}, at once and then
+   * periodically.
+   */
+  public ClusterClock(
+      Transport transport, Clock localClock, Supplier<Stream<String>> streamNodeIds) {
     this.transport = transport;
     this.localClock = localClock;
     this.streamNodeIds = streamNodeIds;

@@ -165,7 +165,8 @@ class ReleasePlanTest {
                           List.of()))
               .toList();
       Inventory inventory =
-          new Inventory(loads, List.of(), state.history(), 0, new TableSpace(0, 1000, 0, true), 0, Set.of());
+          new Inventory(
+              loads, List.of(), state.history(), 0, new TableSpace(0, 1000, 0, true), 0, Set.of());
       commitPlan(createPlan(Map.of("a", inventory)));
     } else {
       releaseHistory(6 * 2 * 8192);

@@ -11,6 +11,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.coordinator.maintenance.LegacyLoadComparison.Verdict;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.statistics.ColumnStatistics;
 import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.BucketSet;
@@ -70,6 +71,14 @@ class LegacyLoadComparisonTest {
   void refusesOtherValuesOfEqualSizeWithoutAReplica() {
     LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
     assertThat(getVerdicts(Map.of("b", other))).doesNotContain(Verdict.ADMISSIBLE);
+  }
+
+  @Test
+  void refusesOtherValuesOfEqualSizeIfTheReplicaHasLostTheSection() {
+    LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
+    List<Verdict> verdicts = getVerdicts(Map.of("a", createInventory(20, FIRST), "b", other));
+    ExpectedFailure.assertBugShows(
+        84, "ADMISSIBLE", () -> assertThat(verdicts.getLast()).isNotEqualTo(Verdict.ADMISSIBLE));
   }
 
   @Test
