@@ -11,3 +11,5 @@ schema of the path.
 **Test.** `ConcurrentDefinitionTest.refusesCommitThatReliesOnAChangedFact`.
 
 **Cost.** A write's catalog entry has a few more preconditions for each relation that it reads.
+On a busy host, alternating with ded4da57, the medians of 100 one-row `INSERT ... TABLE` statements were 145, 84 and 90 ms,
+against its 120, 90 and 98 ms. The noise exceeds any difference.

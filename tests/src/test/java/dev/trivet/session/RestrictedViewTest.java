@@ -87,6 +87,17 @@ class RestrictedViewTest extends SqlClientTestBase {
   }
 
   @Test
+  void profileOfAnIncrementalRefreshIsHidden() throws SQLException {
+    reader.execute("SET trivet.result_cache = on");
+    reader.execute("CREATE MATERIALIZED VIEW probe AS SELECT * FROM filtered WHERE salary > 5");
+    client.execute("INSERT INTO employees VALUES ('board', 'hidden', 7)");
+    reader.execute("REFRESH MATERIALIZED VIEW probe");
+
+    reader.assertRows(
+        "SELECT count(*) FROM system.query_operators WHERE scanned_row_count IS NOT NULL", "0");
+  }
+
+  @Test
   void planIsVisibleIfTheViewOmitsNothingThatTheReaderMayNotRead() throws SQLException {
     assertThat(String.join("", reader.selectRows("EXPLAIN TABLE projected"))).contains("employees");
     client.execute("GRANT SELECT ON employees TO " + name);

@@ -306,6 +306,7 @@ public final class Binder {
                     || context.getPlans().listPlans(relation.plan()).stream()
                         .anyMatch(ErrorDeferral::isApplicable))
             ? new GuardedRetry(context, bindStatement)
-            : null);
+            : null,
+        context.isRestrictedRead());
   }
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param recursiveTables those that {@code root} can scan, each after those that it reads
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
  *     needs, runs slower plans in which it cannot
+ * @param isConfidential whether its plan and measurements would reveal rows that a view hides
  */
 public record BoundQuery(
     PlanNode root,
@@ -32,14 +33,8 @@ public record BoundQuery(
     Set<Long> relationIds,
     Map<Column, ArrayType> arrayTypes,
     List<RecursiveTable> recursiveTables,
-    @Nullable GuardedRetry guardedQuery) {
-  /**
-   * Returns whether its plan and measurements would reveal rows that a view hides from the role.
-   */
-  public boolean isConfidential() {
-    return guardedQuery != null && guardedQuery.isConfidential();
-  }
-
+    @Nullable GuardedRetry guardedQuery,
+    boolean isConfidential) {
   /** Returns a query of the same statement. {@code plan} must scan no recursive table. */
   public BoundQuery withPlan(PlanNode plan, List<Column> columns) {
     return new BoundQuery(
@@ -51,6 +46,7 @@ public record BoundQuery(
         relationIds,
         Map.of(),
         List.of(),
-        null);
+        null,
+        isConfidential);
   }
 }

@@ -61,7 +61,7 @@ public final class GuardedRetry {
   }
 
   /** See {@link RestrictedViews}. */
-  boolean isConfidential() {
+  private boolean isConfidential() {
     return context.isRestrictedRead();
   }
 
