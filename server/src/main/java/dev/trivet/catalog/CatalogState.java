@@ -339,6 +339,29 @@ public record CatalogState(
         retention);
   }
 
+  /** Returns this state without the other committed labels, of which there may be millions. */
+  public CatalogState selectLabel(String label) {
+    LabelCommit commit = labels.get(label);
+    return new CatalogState(
+        version,
+        history,
+        foreignNodeIds,
+        placement,
+        tables,
+        views,
+        users,
+        database,
+        replicaMaps,
+        runningLoads,
+        loadHistory,
+        commit == null ? Map.of() : Map.of(label, commit),
+        null,
+        lacksSingleRecord,
+        removals,
+        disksByNode,
+        retention);
+  }
+
   /** Returns a transaction's view of its uncommitted {@code changes}. It can be canceled. */
   public CatalogState applyChanges(List<? extends Change> changes) {
     CatalogEditor editor = new CatalogEditor(this, CatalogHistory.NO_ID, RetentionEditor.NO_TIME);

@@ -35,4 +35,7 @@ public interface CatalogSource {
 
   /** Returns the rows of a table in schema {@code system}. */
   Stream<CatalogRow> getSystemRows(String tableName);
+
+  /** Returns at least those rows of {@code system.loads} that have {@code label}. */
+  Stream<CatalogRow> getLoadRows(String label);
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The system tables and catalog functions, as one statement sees them. */
 public record PgCatalog(CatalogSource source) implements VirtualTables {
 
+  private static final String LOADS_TABLE = "system.loads";
   private static final String HISTORY_TABLE = "system.query_history";
 
   /** They do not describe the catalog, and an operator needs them while it may be old. */
@@ -37,6 +39,23 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
   public Optional<VirtualTable> findTable(String schema, String name) {
     return Optional.ofNullable(CatalogDefinitions.TABLES.get(schema + "." + name))
         .map(columns -> createTable(columns, () -> getRows(schema, name)));
+  }
+
+  @Override
+  public Optional<VirtualTable> findMatchingRows(
+      String schema, String name, Function<String, Optional<String>> findRequiredText) {
+    return LOADS_TABLE.equals(schema + "." + name)
+        ? findRequiredText.apply("label").map(this::createLoadsTable)
+        : Optional.empty();
+  }
+
+  private VirtualTable createLoadsTable(String label) {
+    return createTable(
+        Objects.requireNonNull(CatalogDefinitions.TABLES.get(LOADS_TABLE)),
+        () -> {
+          source.getSnapshot().checkNotBehind();
+          return source.getLoadRows(label);
+        });
   }
 
   @Override

@@ -99,6 +99,22 @@ class CatalogLimitTest extends ClusterFixture {
     }
   }
 
+  @Test
+  void entryOfManyLongDefaultsHasEachOnce() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    IntFunction<String> column = index -> "note_%d text DEFAULT %s".formatted(index, LONG_TEXT);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE TABLE created (%s)".formatted(joinTerms(80, ",", column)));
+      client.execute("CREATE TABLE altered (id int)");
+      client.execute(
+          "ALTER TABLE altered " + joinTerms(80, ",", index -> "ADD " + column.apply(index)));
+      for (String table : List.of("created", "altered")) {
+        client.execute("INSERT INTO %s (note_0) VALUES ('')".formatted(table));
+        client.assertRows("SELECT length(note_79) FROM " + table, "16000");
+      }
+    }
+  }
+
   private static String joinTerms(int count, String separator, IntFunction<String> formatTerm) {
     return IntStream.range(0, count).mapToObj(formatTerm).collect(Collectors.joining(separator));
   }

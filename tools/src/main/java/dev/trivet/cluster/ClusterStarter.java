@@ -304,7 +304,7 @@ final class ClusterStarter {
             DriverManager.getConnection(url, ClusterLayout.ADMIN_USER, password);
         Statement statement = connection.createStatement()) {
       // Unlike a query without tables, this one fails on a catalog that may be old.
-      statement.execute("SELECT 1 FROM system.loads LIMIT 1");
+      statement.execute("SELECT 1 FROM system.loads WHERE label = ''");
       return null;
     } catch (SQLException e) {
       if (LOGIN_REFUSAL_CODES.contains(String.valueOf(e.getSQLState()))) {

@@ -58,6 +58,9 @@ public final class TableAlteration {
   private final Set<String> retypedNames = new HashSet<>();
   private boolean needsRewrite;
 
+  /** Each RedefineTable has the whole definition, so consecutive ones are staged as one. */
+  private boolean hasUnstagedDefinition;
+
   /** Its snapshot has the statement's changes so far. */
   private DefinitionContext context;
 
@@ -72,6 +75,7 @@ public final class TableAlteration {
 
   public RowWork applyAlterations(List<Alteration> alterations) {
     alterations.forEach(this::applyAlteration);
+    stageDefinition();
     Table table = getTable();
     if (!retypedNames.isEmpty()) {
       checkRetypedColumns(table);
@@ -204,7 +208,7 @@ public final class TableAlteration {
 
   private void setConstraints(TableConstraints constraints) {
     if (!constraints.equals(getTable().getConstraints())) {
-      stageChange(new Change.RedefineTable(tableId, getTable().layout(), constraints));
+      deferDefinition(getTable().layout(), constraints);
     }
   }
 
@@ -215,7 +219,10 @@ public final class TableAlteration {
     }
     // Even with the same layout, a rewrite must fail the writes that began before it.
     if (needsRewrite || !layout.equals(table.layout())) {
-      stageChange(new Change.RedefineTable(tableId, layout, table.getConstraints()));
+      deferDefinition(layout, table.getConstraints());
+      if (!layout.storesRowsLike(table.layout())) {
+        stageDefinition();
+      }
     }
   }
 
@@ -285,7 +292,25 @@ public final class TableAlteration {
     }
   }
 
+  private void deferDefinition(TableLayout layout, TableConstraints constraints) {
+    applyChange(new Change.RedefineTable(tableId, layout, constraints));
+    hasUnstagedDefinition = true;
+  }
+
+  private void stageDefinition() {
+    if (hasUnstagedDefinition) {
+      hasUnstagedDefinition = false;
+      Table table = getTable();
+      transaction.alterTable(
+          tableId, new Change.RedefineTable(tableId, table.layout(), table.getConstraints()));
+    }
+  }
+
   private void stageChange(Change change) {
+    // A new column neither reads nor changes the constraints.
+    if (!(change instanceof Change.AddColumn)) {
+      stageDefinition();
+    }
     transaction.alterTable(tableId, change);
     applyChange(change);
   }

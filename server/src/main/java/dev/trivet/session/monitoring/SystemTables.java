@@ -133,7 +133,7 @@ public record SystemTables(StatementContext context) implements CatalogSource {
       case "retention" ->
           new RetentionTable(getSnapshot().getState(), getAccess(), context.getStatementStartTime())
               .streamRows();
-      case "loads" -> describeVisibleLoads();
+      case "loads" -> describeVisibleLoads(getSnapshot());
       case "tables" ->
           getSnapshot().getTables().stream()
               .filter(getAccess()::hasAnyPrivilege)
@@ -146,7 +146,13 @@ public record SystemTables(StatementContext context) implements CatalogSource {
     };
   }
 
-  private Stream<CatalogRow> describeVisibleLoads() {
+  @Override
+  public Stream<CatalogRow> getLoadRows(String label) {
+    return describeVisibleLoads(
+        getSnapshot().withState(getSnapshot().getState().selectLabel(label), () -> {}));
+  }
+
+  private Stream<CatalogRow> describeVisibleLoads(CatalogSnapshot loads) {
     boolean seesDroppedTables = getAccess().canReadAllTables();
     List<Table> tables = getSnapshot().getTables();
     Set<Long> tableIds = tables.stream().map(Table::id).collect(Collectors.toSet());
@@ -154,7 +160,7 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         tables.stream()
             .filter(getAccess()::hasAnyPrivilege)
             .collect(Collectors.toMap(Table::id, this::getSchemaName));
-    return getSnapshot().getLoadRecords().stream()
+    return loads.getLoadRecords().stream()
         .filter(
             load ->
                 tableIds.contains(load.tableId())

@@ -14,6 +14,7 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.FromItem.JoinedTables;
 import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
 import dev.trivet.sql.binder.Namespace.NamedColumn;
 import dev.trivet.sql.planner.PlanBuilder;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause. */
 final class FromBinder {
@@ -32,6 +34,13 @@ final class FromBinder {
   FromBinder(BindContext context, Scope outer) {
     this.context = context;
     this.outer = outer;
+  }
+
+  /** The result may lack rows that fail {@code where}, which the caller must still apply. */
+  Source bindFiltered(List<FromItem> items, @Nullable SqlExpression where) {
+    return items.size() == 1 && items.getFirst() instanceof FromItem.NamedTable table
+        ? new RelationBinder(context).bind(table.name(), outer, where)
+        : bindAll(items);
   }
 
   Source bindAll(List<FromItem> items) {

@@ -16,6 +16,7 @@ import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.binder.VirtualTables.VirtualTable;
 import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.table.TableLayout;
@@ -42,6 +43,11 @@ final class RelationBinder {
   }
 
   Source bind(QualifiedName identifier, Scope scope) {
+    return bind(identifier, scope, null);
+  }
+
+  /** A system table may omit the rows that fail {@code where}. */
+  Source bind(QualifiedName identifier, Scope scope, @Nullable SqlExpression where) {
     QualifiedName name = NameResolver.truncateName(identifier);
     context.getPlans().countTable();
     Relation commonTable =
@@ -72,7 +78,7 @@ final class RelationBinder {
     if (schema.equals(Schema.CATALOG_NAME) || schema.equals(Schema.INFORMATION_NAME)) {
       context.markCatalogRead();
     }
-    Relation rows = bindSystemTable(schema, name.name());
+    Relation rows = bindSystemTable(schema, name.name(), new RequiredTexts(context, where));
     return createSource(
         reader == null
             ? rows
@@ -85,9 +91,13 @@ final class RelationBinder {
         new NameBinding(name, schema, null, reader, new HashSet<>()));
   }
 
-  private Relation bindSystemTable(String schema, String name) {
+  private Relation bindSystemTable(String schema, String name, RequiredTexts required) {
     VirtualTables systemTables = context.getSession().getVirtualTables();
-    VirtualTable table = systemTables.findTable(schema, name).orElseThrow();
+    VirtualTable table =
+        systemTables
+            .findMatchingRows(schema, name, required::findText)
+            .or(() -> systemTables.findTable(schema, name))
+            .orElseThrow();
     return systemTables
         .findStoredRows(schema, name)
         .filter(rows -> context.needsVirtualRows() && !rows.tables().isEmpty())

@@ -42,7 +42,7 @@ final class SelectBinder {
   SelectBinder(BindContext context, SelectBlock block, Scope outer) {
     this.context = context;
     this.block = block;
-    this.source = new FromBinder(context, outer).bindAll(block.from());
+    this.source = new FromBinder(context, outer).bindFiltered(block.from(), block.where());
     this.scope =
         outer.nest(source.namespace()).markUnreachableIf(context.isEmptyCatalogPlan(source.plan()));
     this.calls = BlockCalls.create(block.windows());

@@ -5,6 +5,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Expression;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -19,6 +20,15 @@ public interface VirtualTables {
    */
   default List<String> listColumnNames(String schema, String name, int systemVersion) {
     return findTable(schema, name).map(VirtualTable::columnNames).orElse(List.of());
+  }
+
+  /**
+   * Returns a system table that has at least the rows with the values of {@code findRequiredText},
+   * which takes a column name, if that saves computing the others.
+   */
+  default Optional<VirtualTable> findMatchingRows(
+      String schema, String name, Function<String, Optional<String>> findRequiredText) {
+    return Optional.empty();
   }
 
   /** Returns where the rows of a system table are stored, unless the coordinator computes them. */
