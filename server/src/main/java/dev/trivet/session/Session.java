@@ -286,9 +286,10 @@ public final class Session implements AutoCloseable {
     return state.transaction().isOpen();
   }
 
-  /** Cancels the running statement, if any. Any thread may call it. */
+  /** Cancels the running statement or direct load, if any. Any thread may call it. */
   public void cancelStatement() {
     cancellation.cancel(Cancellation.Reason.USER_REQUEST);
+    executor.cancelDirectLoad();
   }
 
   /**

@@ -31,6 +31,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,17 @@ final class DirectLoads {
       Transaction transaction, String label, Table table, @Nullable Load load) {}
 
   private @Nullable DirectLoad open;
+
+  /** The unfinished load. Either a cancel request or {@link #finishLoad} takes it, never both. */
+  private final AtomicReference<@Nullable Load> cancelableLoad = new AtomicReference<>();
+
+  /** The session is idle while its client writes, so it has no statement to cancel. */
+  void cancelLoad() {
+    Load load = cancelableLoad.getAndSet(null);
+    if (load != null) {
+      Thread.startVirtualThread(load::abortRows);
+    }
+  }
 
   static @Nullable List<ResultColumn> describeCall(Statement.Call call, StatementContext context) {
     bindArgument(call, context);
@@ -120,6 +132,7 @@ final class DirectLoads {
     context.getSession().labelGuard().checkNotStale(label);
     Optional<Load> load = LoadCommands.beginLoad(context, transaction, table);
     open = new DirectLoad(transaction, label, table, load.orElse(null));
+    cancelableLoad.set(open.load());
     Services services = context.getSession().getServices();
     Map<Integer, Expression> defaults = context.createBinder().bindDefaults(table, _ -> true);
     return Result.ofStrings(
@@ -156,6 +169,9 @@ final class DirectLoads {
       throw createOrderError(FINISH_LOAD);
     }
     Load load = open.load();
+    if (!cancelableLoad.compareAndSet(load, null)) {
+      throw new TrivetException(SqlState.QUERY_CANCELED, "canceling load due to user request");
+    }
     record.setTarget(
         context
                 .getSnapshot()

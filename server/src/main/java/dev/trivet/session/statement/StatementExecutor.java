@@ -42,6 +42,11 @@ public final class StatementExecutor {
     this.session = session;
   }
 
+  /** Cancels the load whose client writes to the workers, if any. Any thread may call it. */
+  public void cancelDirectLoad() {
+    handlers.directLoads().cancelLoad();
+  }
+
   /**
    * Refuses a new transaction during shutdown. In a failed block, or once the session's access is
    * revoked, refuses all but the end of the transaction.
