@@ -30,6 +30,8 @@ final class LibpqSettings {
           new Setting("require_auth", "PGREQUIREAUTH", PGProperty.REQUIRE_AUTH),
           new Setting("connect_timeout", "PGCONNECT_TIMEOUT", PGProperty.CONNECT_TIMEOUT),
           new Setting("application_name", "PGAPPNAME", PGProperty.APPLICATION_NAME),
+          new Setting("options", "PGOPTIONS", PGProperty.OPTIONS),
+          new Setting("hostaddr", "PGHOSTADDR", null),
           new Setting("requiressl", "PGREQUIRESSL", null),
           new Setting("sslcertmode", "PGSSLCERTMODE", null),
           new Setting("sslcrl", "PGSSLCRL", null),
@@ -49,7 +51,10 @@ final class LibpqSettings {
           "sslmode", List.of("disable", "allow", "prefer", "require", "verify-ca", "verify-full"),
           "sslnegotiation", List.of("postgres", "direct"),
           "channel_binding", List.of("disable", "prefer", "require"),
-          "gssencmode", List.of("disable", "prefer", "require"));
+          "gssencmode", List.of("disable", "prefer", "require"),
+          "load_balance_hosts", List.of("disable", "random"),
+          // Every coordinator is a primary, so libpq would find no host for its other values.
+          "target_session_attrs", List.of("any", "read-write", "primary", "prefer-standby"));
 
   private LibpqSettings() {}
 
@@ -74,9 +79,7 @@ final class LibpqSettings {
       properties.putIfAbsent("sslmode", TLS_MODES.contains(mode) ? mode : "verify-full");
     }
     for (Setting setting : SETTINGS) {
-      String parameter = properties.remove(setting.parameter);
-      String value = parameter != null ? parameter : environment.get(setting.variable);
-      checkValue(setting.parameter, value);
+      String value = takeValue(setting.parameter, setting.variable, properties, environment);
       if (value != null && !value.isEmpty()) {
         if (setting.property == null) {
           throw createUnsupported("%s (%s)".formatted(setting.parameter, setting.variable));
@@ -87,9 +90,17 @@ final class LibpqSettings {
         }
       }
     }
+    var _ = takeValue("target_session_attrs", "PGTARGETSESSIONATTRS", properties, environment);
+    if ("random"
+        .equals(takeValue("load_balance_hosts", "PGLOADBALANCEHOSTS", properties, environment))) {
+      properties.putIfAbsent(PGProperty.LOAD_BALANCE_HOSTS.getName(), "true");
+    }
+    addSessionOptions(properties, environment, parameters.containsKey("options"));
     translateKeepalives(properties);
     for (String name : properties.keySet()) {
-      if (PGProperty.forName(name) == null && !name.equals(LOGIN_TIMEOUT)) {
+      if (PGProperty.forName(name) == null
+          && !name.equals(LOGIN_TIMEOUT)
+          && !KeepaliveSocketFactory.PARAMETERS.contains(name)) {
         throw createUnsupported(name);
       }
     }
@@ -98,10 +109,58 @@ final class LibpqSettings {
     return Map.copyOf(properties);
   }
 
-  /** pgjdbc uses the kernel's intervals. {@link CoordinatorWatchdog} ends a load's wait sooner. */
+  /** Removes {@code parameter}, and returns its checked value or else that of {@code variable}. */
+  private static @Nullable String takeValue(
+      String parameter,
+      String variable,
+      Map<String, String> properties,
+      Map<String, String> environment) {
+    String value =
+        properties.containsKey(parameter)
+            ? properties.remove(parameter)
+            : environment.get(variable);
+    checkValue(parameter, value);
+    return value;
+  }
+
+  /**
+   * pgjdbc always sends the JVM's time zone, whereas libpq sends only PGTZ. On a coordinator,
+   * {@code options} overrides the other startup parameters, and a later option an earlier one.
+   */
+  private static void addSessionOptions(
+      Map<String, String> properties, Map<String, String> environment, boolean hasUrlOptions) {
+    StringBuilder options =
+        new StringBuilder(formatOption("TimeZone", getSessionValue("PGTZ", "UTC", environment)))
+            .append(formatOption("DateStyle", getSessionValue("PGDATESTYLE", "ISO", environment)))
+            .append(properties.getOrDefault("options", ""));
+    String schema = properties.get(PGProperty.CURRENT_SCHEMA.getName());
+    if (schema != null && !hasUrlOptions) {
+      options.append(' ').append(formatOption("search_path", schema));
+    }
+    properties.put("options", options.toString());
+  }
+
+  private static String getSessionValue(
+      String variable, String defaultValue, Map<String, String> environment) {
+    String value = environment.getOrDefault(variable, "");
+    return value.isEmpty() || value.equalsIgnoreCase("default") ? defaultValue : value;
+  }
+
+  private static String formatOption(String name, String value) {
+    return "-c %s=%s ".formatted(name, value.replaceAll("[\\\\\\s]", "\\\\$0"));
+  }
+
   private static void translateKeepalives(Map<String, String> properties) {
-    List.of("keepalives_idle", "keepalives_interval", "keepalives_count")
-        .forEach(properties::remove);
+    for (String parameter : KeepaliveSocketFactory.PARAMETERS) {
+      if (!properties.getOrDefault(parameter, "0").matches("\\d{1,9}")) {
+        throw new TrivetException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "invalid %s value: \"%s\"; expected a nonnegative integer"
+                .formatted(parameter, properties.get(parameter)));
+      }
+    }
+    properties.putIfAbsent(
+        PGProperty.SOCKET_FACTORY.getName(), KeepaliveSocketFactory.class.getName());
     boolean isEnabled = !"0".equals(properties.remove("keepalives"));
     properties.putIfAbsent(PGProperty.TCP_KEEP_ALIVE.getName(), String.valueOf(isEnabled));
   }

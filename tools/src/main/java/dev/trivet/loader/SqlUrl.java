@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -40,6 +41,10 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
 
   /** Parses {@code url}. libpq's environment variables and password file supply what it omits. */
   public static SqlUrl parse(String url) {
+    return parse(url, System.getenv());
+  }
+
+  static SqlUrl parse(String url, Map<String, String> environment) {
     Matcher matcher = URL.matcher(url);
     if (!matcher.matches() || Pattern.compile("%(?!\\p{XDigit}{2})").matcher(url).find()) {
       throw new TrivetException(
@@ -59,12 +64,34 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
             parts ->
                 parameters.put(
                     decodePercent(parts[0]), parts.length == 1 ? "true" : decodePercent(parts[1])));
+    String hosts = matcher.group("hosts");
+    String port = environment.getOrDefault("PGPORT", "");
+    // libpq takes PGPORT only for a URL with one host and no port.
+    if (!port.isEmpty() && !hosts.contains(",") && !hosts.matches(".*:\\d+")) {
+      if (!port.matches("\\d{1,5}")) {
+        throw new TrivetException(
+            SqlState.INVALID_PARAMETER_VALUE, "invalid PGPORT value: \"%s\"".formatted(port));
+      }
+      hosts += ":" + port;
+    }
+    String database = environment.getOrDefault("PGDATABASE", "");
+    String encodedDatabase =
+        Objects.toString(
+            matcher.group("database"),
+            database.isEmpty() ? "trivet" : URLEncoder.encode(database, UTF_8));
     return new SqlUrl(
-        JDBC_PREFIX
-            + matcher.group("hosts")
-            + "/"
-            + Objects.toString(matcher.group("database"), "trivet"),
-        LibpqSettings.translate(parameters, System.getenv()));
+        JDBC_PREFIX + hosts + "/" + encodedDatabase,
+        LibpqSettings.translate(parameters, environment));
+  }
+
+  /** Returns this URL with {@code seconds} as the limit of every wait, whatever limits it had. */
+  SqlUrl withTimeouts(int seconds) {
+    Map<String, String> limited = new HashMap<>(properties);
+    limited.remove(PGProperty.LOGIN_TIMEOUT.getName());
+    limited.put(PGProperty.CONNECT_TIMEOUT.getName(), String.valueOf(seconds));
+    limited.put(PGProperty.SOCKET_TIMEOUT.getName(), String.valueOf(seconds));
+    limited.put(PGProperty.SSL_RESPONSE_TIMEOUT.getName(), String.valueOf(seconds * 1000));
+    return new SqlUrl(jdbcUrl, limited);
   }
 
   /**
