@@ -75,11 +75,16 @@ public final class StagedInputs implements AutoCloseable {
       return FileLoader.load(
           request.withPaths(arguments.stream().map(Path::of).toList()), listener);
     }
-    FileLoader.checkTarget(request);
-    try (StagedInputs inputs = new StagedInputs(listener)) {
+    try (PipeProducers producers = new PipeProducers();
+        StagedInputs inputs = new StagedInputs(listener)) {
+      if (arguments.contains(STANDARD_INPUT_ARGUMENT) && standardInput.equals(System.in)) {
+        producers.watchPipeline();
+      }
+      FileLoader.checkTarget(request);
       try {
         List<Path> paths =
             inputs.stageArguments(arguments, standardInput, s3Options, request.options());
+        producers.checkExitStatuses();
         return FileLoader.load(request.withPaths(paths), inputs.listener);
       } catch (TrivetException error) {
         throw new TrivetException(
