@@ -61,12 +61,17 @@ public final class DefaultFiller implements Consumer<Batch> {
    * NULL. The load's writer checks them once they are filled.
    */
   public static TableLayout relaxLayout(TableLayout layout, Collection<Integer> filledIndexes) {
-    List<ColumnLayout> columns = new ArrayList<>(layout.columns());
+    return layout.withColumns(relaxColumns(layout.columns(), filledIndexes));
+  }
+
+  public static List<ColumnLayout> relaxColumns(
+      List<ColumnLayout> declaredColumns, Collection<Integer> filledIndexes) {
+    List<ColumnLayout> columns = new ArrayList<>(declaredColumns);
     for (int index : filledIndexes) {
       columns.set(
           index, new ColumnLayout(columns.get(index).name(), columns.get(index).type(), false));
     }
-    return layout.withColumns(columns);
+    return columns;
   }
 
   /** Passes {@code batch} on in slices whose defaults have a bounded size. */

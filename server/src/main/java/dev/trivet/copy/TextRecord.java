@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 public final class TextRecord {
   static final int MAX_RECORD_BYTES = 16 << 20;
 
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+
   private byte[] data = new byte[256];
   private int length;
   private final int[] offsets = new int[SqlLimits.MAX_COLUMN_COUNT + 1];
@@ -23,6 +25,7 @@ public final class TextRecord {
   private int fieldCount;
   private long lineNumber;
   private boolean hasQuotedField;
+  private boolean isFirstFieldQuoted;
 
   /** Returns the 1-based line on which the record starts. */
   public long getLineNumber() {
@@ -72,6 +75,15 @@ public final class TextRecord {
     return hasQuotedField;
   }
 
+  /** Returns whether the record starts with U+FEFF outside quotes. */
+  public boolean startsWithByteOrderMark() {
+    int markLength = BYTE_ORDER_MARK.length;
+    return data[0] == BYTE_ORDER_MARK[0]
+        && length >= markLength
+        && !isFirstFieldQuoted
+        && Arrays.equals(data, 0, markLength, BYTE_ORDER_MARK, 0, markLength);
+  }
+
   /** Returns whether every field is empty or only spaces. */
   public boolean isBlank() {
     return isBlank(data, 0, length);
@@ -103,6 +115,7 @@ public final class TextRecord {
     length = 0;
     fieldCount = 0;
     hasQuotedField = false;
+    isFirstFieldQuoted = false;
   }
 
   /**
@@ -129,6 +142,7 @@ public final class TextRecord {
 
   void markQuotedField() {
     hasQuotedField = true;
+    isFirstFieldQuoted |= fieldCount == 0;
   }
 
   /** Appends one byte to the current field. */

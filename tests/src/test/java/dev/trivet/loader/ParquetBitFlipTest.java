@@ -61,6 +61,8 @@ class ParquetBitFlipTest {
     MultisetHash.Scheme scheme =
         new MultisetHash.Scheme(ColumnIds.INITIAL.listIds(columns.size()), Set.of(), false);
     return SplitReader.computeChecksum(
-        files.createSplits(columns), new LoadDescription(columns, Map.of(), scheme), request);
+        files.createSplits(columns, Set.of()),
+        new LoadDescription(columns, Map.of(), scheme),
+        request);
   }
 }

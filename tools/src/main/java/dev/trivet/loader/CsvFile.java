@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.copy.DefaultFiller;
 import dev.trivet.copy.RecordConverter;
 import dev.trivet.copy.RecordReader;
 import dev.trivet.copy.TextRecord;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,10 +97,14 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
   }
 
   @Override
-  public List<Split> createSplits(List<ColumnLayout> columns) throws IOException {
-    CsvHeader header = findHeader(columns);
+  public List<Split> createSplits(List<ColumnLayout> tableColumns, Set<Integer> filledIndexes)
+      throws IOException {
+    CsvHeader header = findHeader(tableColumns);
     int[] fieldIndexes =
-        new ColumnMatcher(columns).matchFields(header.names(), options.skipUnknownColumns());
+        new ColumnMatcher(DefaultFiller.relaxColumns(tableColumns, filledIndexes))
+            .matchFields(header.names(), options.skipUnknownColumns());
+    List<Integer> absentColumns = ColumnMatcher.findAbsentColumns(fieldIndexes);
+    List<ColumnLayout> columns = DefaultFiller.relaxColumns(tableColumns, absentColumns);
     if (header.recordIndex() > 0) {
       listener.reportNotice(
           "%s: skipped %d rows above the header".formatted(path, header.recordIndex()));
@@ -117,7 +123,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
                     path,
                     range.getSizeBytes(),
                     READER_BYTES,
-                    ColumnMatcher.findAbsentColumns(fieldIndexes),
+                    absentColumns,
                     () -> openBatches(header, range, columns, fieldIndexes)))
         .toList();
   }
@@ -203,6 +209,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
     private final int[] unnamedFields;
     private final boolean hasOneColumn;
     private final boolean endsFile;
+    private final boolean isExport;
     private final @Nullable ReportRowGuard reportRows;
     private long blankRowCount;
     private long lastLineNumber;
@@ -212,6 +219,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
 
     DataRecords(CsvHeader header, CsvRange range, int[] fieldIndexes, boolean isExport)
         throws IOException {
+      this.isExport = isExport;
       hasOneColumn = header.names().size() == 1;
       endsFile = range.endOffset() == Files.size(path);
       reportRows =
@@ -251,6 +259,11 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
         reportRows.checkRecord(record);
       } else if (reportRows != null && endsFile) {
         reportRows.checkEndOfFile();
+      }
+      if (record != null && !isExport && record.startsWithByteOrderMark()) {
+        throw createFormatError(
+            "line %d starts with a byte-order mark, so it may begin another file; give the files as separate arguments, or quote the value if the mark is data"
+                .formatted(record.getLineNumber()));
       }
       return record;
     }

@@ -7,11 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 
 /** An input file in one format. Errors need not name the file: the caller adds its path. */
 interface DataFile {
   Path path();
+
+  FieldParsers parsers();
 
   /** Returns the names of the file's columns. A name may be blank. */
   List<String> readColumnNames() throws IOException;
@@ -29,8 +32,13 @@ interface DataFile {
   /** Returns the evidence for the type of each of {@code columns} that the file has, by name. */
   Map<String, TypeInference> inferTypes(List<ColumnLayout> columns) throws IOException;
 
-  /** Matches the file's columns with {@code columns}, and cuts its rows into disjoint splits. */
-  List<Split> createSplits(List<ColumnLayout> columns) throws IOException;
+  /**
+   * Matches the file's columns with {@code tableColumns}, and cuts its rows into disjoint splits.
+   *
+   * @param filledIndexes the columns that the file may lack even if they are NOT NULL
+   */
+  List<Split> createSplits(List<ColumnLayout> tableColumns, Set<Integer> filledIndexes)
+      throws IOException;
 
   /**
    * A part of a file that one thread reads. {@code opener} gives batches of the table's columns.

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 final class DecimalPointGuard {
   private volatile @Nullable String assumedFraction;
   private volatile @Nullable String commaNumber;
-  private volatile boolean hasDecimalPoint;
 
   private final Map<String, GroupingEvidence> evidenceByColumn = new ConcurrentHashMap<>();
 
@@ -23,7 +22,7 @@ final class DecimalPointGuard {
 
   /** Throws if the points of a column may group digits. All values must have been recorded. */
   void checkColumns() {
-    evidenceByColumn.forEach((name, evidence) -> evidence.checkUnambiguous(name, hasDecimalPoint));
+    evidenceByColumn.forEach((name, evidence) -> evidence.checkUnambiguous(name));
   }
 
   void recordAssumedFraction(byte[] data, int start, int end) {
@@ -31,13 +30,6 @@ final class DecimalPointGuard {
       assumedFraction = new String(data, start, end - start, UTF_8);
     }
     checkConsistent();
-  }
-
-  /** Records a point that cannot group digits, as in 19.99. */
-  void recordDecimalPoint() {
-    if (!hasDecimalPoint) {
-      hasDecimalPoint = true;
-    }
   }
 
   void recordDecimalComma(String text) {

@@ -3,7 +3,6 @@ package dev.trivet.loader;
 import dev.hardwood.HardwoodContext;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.copy.DefaultFiller;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadDescription;
 import dev.trivet.session.LoadTicket;
@@ -50,6 +49,7 @@ public final class FileLoader {
               readFiles(
                   files,
                   description.columns(),
+                  Set.of(),
                   listener,
                   splits -> SplitReader.computeChecksum(splits, description, request)));
           boolean _ = session.commitLoad();
@@ -57,12 +57,12 @@ public final class FileLoader {
         }
         long startNanos = System.nanoTime();
         Set<Integer> defaultIndexes = ticket.get().defaults().keySet();
-        List<ColumnLayout> columns =
-            DefaultFiller.relaxLayout(ticket.get().target().layout(), defaultIndexes).columns();
+        List<ColumnLayout> columns = ticket.get().target().layout().columns();
         SplitWriter.WrittenRows rows =
             readFiles(
                 files,
                 columns,
+                defaultIndexes,
                 listener,
                 splits -> {
                   reportAbsentColumns(splits, columns, defaultIndexes, listener);
@@ -109,12 +109,13 @@ public final class FileLoader {
   private static <T> T readFiles(
       InputFiles files,
       List<ColumnLayout> columns,
+      Set<Integer> defaultIndexes,
       LoadListener listener,
       Function<List<Split>, T> reading) {
     T result =
         files.readUnchanged(
             () -> {
-              List<Split> splits = files.createSplits(columns);
+              List<Split> splits = files.createSplits(columns, defaultIndexes);
               listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
               return reading.apply(splits);
             });

@@ -2,23 +2,27 @@ package dev.trivet.loader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a column that may hold integers with grouped digits, such as 950 and 1.234. Fractions of
  * a varying scale nearly always have a value such as 0.125 or 1.5. Those of a fixed scale have no
- * 950, and need evidence from outside the column. All threads share one instance.
+ * 950, and need evidence from another column of the same file, because two files may have two
+ * locales. All threads share one instance.
  */
 final class GroupingEvidence {
-  private volatile @Nullable String assumedFraction;
+  /** One for each file that has any, by its {@link FieldParsers#fileHasDecimalPoint}. */
+  private final Map<AtomicBoolean, String> assumedFractions = new ConcurrentHashMap<>();
+
   private volatile @Nullable String shortInteger;
   private volatile boolean hasUngroupedNumber;
   private volatile boolean hasDeclaredScale;
 
-  void recordAssumedFraction(byte[] data, int start, int end) {
-    if (assumedFraction == null) {
-      assumedFraction = new String(data, start, end - start, UTF_8);
-    }
+  void recordAssumedFraction(byte[] data, int start, int end, AtomicBoolean fileHasDecimalPoint) {
+    assumedFractions.putIfAbsent(fileHasDecimalPoint, new String(data, start, end - start, UTF_8));
   }
 
   void recordShortInteger(byte[] data, int start, int end) {
@@ -39,14 +43,16 @@ final class GroupingEvidence {
     hasDeclaredScale = true;
   }
 
-  /**
-   * Throws if the column's points may group digits.
-   *
-   * @param hasDecimalPoint whether any column of the load has a point that cannot group digits
-   */
-  void checkUnambiguous(String columnName, boolean hasDecimalPoint) {
+  /** Throws if the column's points may group digits. */
+  void checkUnambiguous(String columnName) {
+    assumedFractions.forEach(
+        (fileHasDecimalPoint, fraction) ->
+            checkFraction(columnName, fraction, fileHasDecimalPoint.get()));
+  }
+
+  private void checkFraction(String columnName, String assumedFraction, boolean hasDecimalPoint) {
     boolean isFixedScale = shortInteger == null && (hasDecimalPoint || hasDeclaredScale);
-    if (assumedFraction != null && !hasUngroupedNumber && !isFixedScale) {
+    if (!hasUngroupedNumber && !isFixedScale) {
       throw new AmbiguousValueException(
           "column \"%s\": the number %s is ambiguous%s, because every point may group digits: use --decimal-separator . or --decimal-separator ,"
               .formatted(

@@ -80,8 +80,8 @@ final class InputFiles {
             .<DataFile>map(
                 path ->
                     readFile(path, () -> isParquet(path))
-                        ? new ParquetFile(path, parsers, listener, context, loadedIndexes)
-                        : new CsvFile(path, request.options(), parsers, listener))
+                        ? new ParquetFile(path, parsers.forFile(), listener, context, loadedIndexes)
+                        : new CsvFile(path, request.options(), parsers.forFile(), listener))
             .toList(),
         parsers,
         listener);
@@ -174,8 +174,12 @@ final class InputFiles {
     return columns;
   }
 
-  /** Returns the largest splits first, so that the threads end at about the same time. */
-  List<Split> createSplits(List<ColumnLayout> columns) {
+  /**
+   * Returns the largest splits first, so that the threads end at about the same time.
+   *
+   * @param defaultIndexes the columns that a file may lack because they have a default
+   */
+  List<Split> createSplits(List<ColumnLayout> columns, Set<Integer> defaultIndexes) {
     if (!parsers.options().skipUnknownColumns()) {
       PartitionValues.checkColumnsExist(listedFiles, columns, listener);
     }
@@ -184,7 +188,9 @@ final class InputFiles {
             file ->
                 readFile(
                     file.path(),
-                    () -> PartitionValues.parse(file.path(), parsers).createSplits(file, columns))
+                    () ->
+                        PartitionValues.parse(file.path(), file.parsers())
+                            .createSplits(file, columns, defaultIndexes))
                     .stream())
         .sorted(Comparator.comparingLong(Split::sizeBytes).reversed())
         .toList();

@@ -4,6 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +23,15 @@ final class NumberNormalizer {
   private static final int REAL_DIGITS = 6;
   private static final int DOUBLE_DIGITS = 15;
 
+  /** Below ten to this power, a real may be subnormal and have fewer digits. So may a double. */
+  private static final int MIN_NORMAL_EXPONENT = -37;
+
   private final DataType type;
   private final @Nullable Character decimalSeparator;
   private final boolean commaLocale;
   private final DecimalPointGuard guard;
   private final GroupingEvidence evidence;
+  private final AtomicBoolean fileHasDecimalPoint;
   private final boolean integer;
   private final boolean inferredType;
   private final int maxScale;
@@ -34,12 +39,15 @@ final class NumberNormalizer {
   /** The length up to which every number survives the conversion to an inferred float. */
   private final int maxExactLength;
 
+  private boolean hasAssumedFraction;
+
   NumberNormalizer(ColumnLayout column, FieldParsers parsers) {
     type = column.type();
     decimalSeparator = parsers.options().decimalSeparator();
     commaLocale = parsers.commaLocale();
     guard = parsers.guard();
     evidence = guard.getEvidence(column.name());
+    fileHasDecimalPoint = parsers.fileHasDecimalPoint();
     integer = type.isInteger();
     boolean exact = !parsers.options().allowRounding();
     inferredType = exact && parsers.inferredTypes();
@@ -88,10 +96,12 @@ final class NumberNormalizer {
             && data[firstDigit] > '0';
     if (pointMayGroup && !commaLocale) {
       guard.recordAssumedFraction(data, start, end);
-      evidence.recordAssumedFraction(data, start, end);
+      if (!hasAssumedFraction) {
+        hasAssumedFraction = true;
+        evidence.recordAssumedFraction(data, start, end, fileHasDecimalPoint);
+      }
     } else if (!pointMayGroup) {
-      guard.recordDecimalPoint();
-      evidence.recordUngroupedNumber();
+      recordDecimalPoint();
     }
     return !(pointMayGroup && commaLocale);
   }
@@ -112,8 +122,7 @@ final class NumberNormalizer {
     if (!hasPointReading) {
       guard.recordDecimalComma(text);
     } else if (!hasCommaReading) {
-      guard.recordDecimalPoint();
-      evidence.recordUngroupedNumber();
+      recordDecimalPoint();
     }
     String plain = removeGrouping(text, hasPointReading ? '.' : ',');
     if (isFinite(plain) && !isExact(plain)) {
@@ -135,6 +144,14 @@ final class NumberNormalizer {
     return FINITE_NUMBER.matcher(plain).matches();
   }
 
+  /** Records a point that cannot group digits, as in 19.99. */
+  private void recordDecimalPoint() {
+    if (!fileHasDecimalPoint.get()) {
+      fileHasDecimalPoint.set(true);
+    }
+    evidence.recordUngroupedNumber();
+  }
+
   private boolean fitsScale(byte[] data, int point, int end) {
     for (int i = end - 1; i - point > maxScale; i--) {
       if (data[i] != '0') {
@@ -149,7 +166,11 @@ final class NumberNormalizer {
       return false;
     }
     BigDecimal value = new BigDecimal(plain).stripTrailingZeros();
-    if (value.precision() <= maxExactLength) {
+    boolean mayBeSubnormal =
+        inferredType
+            && type.isFloatingPoint()
+            && value.precision() - value.scale() <= MIN_NORMAL_EXPONENT;
+    if (value.precision() <= maxExactLength && !mayBeSubnormal) {
       return value.scale() <= maxScale;
     }
     double stored = type.equals(DataType.REAL) ? value.floatValue() : value.doubleValue();

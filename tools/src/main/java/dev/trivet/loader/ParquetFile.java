@@ -16,6 +16,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.copy.DefaultFiller;
 import dev.trivet.copy.RecordConverter;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
@@ -84,11 +85,18 @@ record ParquetFile(
   }
 
   @Override
-  public List<Split> createSplits(List<ColumnLayout> columns) throws IOException {
+  public List<Split> createSplits(List<ColumnLayout> columns, Set<Integer> filledIndexes)
+      throws IOException {
     try (ParquetInput input = new ParquetInput(path);
         ParquetFileReader reader = ParquetFileReader.open(input, context)) {
+      ParquetConcatenationGuard.checkFile(input, reader.getFileMetaData());
+      if (!parsers.options().ignoreTableLog()) {
+        TableLogGuard.checkFooter(path, reader.getFileMetaData());
+      }
       List<ParquetColumn> fields = ParquetColumn.readAll(path, reader);
-      int[] fieldIndexes = matchFields(listFieldNames(fields, reader), columns);
+      int[] fieldIndexes =
+          matchFields(
+              listFieldNames(fields, reader), DefaultFiller.relaxColumns(columns, filledIndexes));
       List<@Nullable Field> sources = new ArrayList<>();
       List<Field> fieldsWithIndex = new ArrayList<>(fields);
       findNamedIndex(reader).ifPresent(fieldsWithIndex::add);

@@ -20,6 +20,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,17 +114,16 @@ record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
   }
 
   /** Returns the splits of {@code file}, in which the columns that it lacks have these values. */
-  List<DataFile.Split> createSplits(DataFile file, List<ColumnLayout> columns) throws IOException {
-    // The writer checks NOT NULL once the values are filled in.
-    List<ColumnLayout> fileColumns =
-        columns.stream()
-            .map(
-                column ->
-                    hasValue(column)
-                        ? new ColumnLayout(column.name(), column.type(), false)
-                        : column)
-            .toList();
-    return file.createSplits(fileColumns).stream().map(split -> fillSplit(split, columns)).toList();
+  List<DataFile.Split> createSplits(
+      DataFile file, List<ColumnLayout> columns, Set<Integer> defaultIndexes) throws IOException {
+    Set<Integer> filledIndexes =
+        IntStream.range(0, columns.size())
+            .filter(index -> defaultIndexes.contains(index) || hasValue(columns.get(index)))
+            .boxed()
+            .collect(Collectors.toSet());
+    return file.createSplits(columns, filledIndexes).stream()
+        .map(split -> fillSplit(split, columns))
+        .toList();
   }
 
   private DataFile.Split fillSplit(DataFile.Split split, List<ColumnLayout> columns) {
@@ -146,6 +148,9 @@ record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
     FieldParser parser = parsers.create(column);
     byte[] data = text == null ? new byte[0] : text.getBytes(UTF_8);
     if (text == null || parser.isNull(data, 0, data.length)) {
+      if (column.notNull()) {
+        throw ValueErrors.createNullViolation(LOCATION, column.name());
+      }
       return Constant.ofNull(column.type());
     }
     VectorBuilder builder = VectorBuilder.create(column.type());

@@ -1,7 +1,5 @@
 package dev.trivet.loader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.TextRecord;
@@ -22,8 +20,7 @@ final class ReportRowGuard {
   private final List<ColumnSums> sums;
 
   private final CsvHeader header;
-  private final byte[] lastName;
-  private final int lastField;
+  private final HeaderMatcher headerMatcher;
 
   /** The line of the latest record if that resembles a total, and otherwise 0. */
   private long totalLineNumber;
@@ -36,18 +33,11 @@ final class ReportRowGuard {
                 .map(separator -> new ColumnSums(header.names().size(), separator))
                 .toList();
     this.header = header;
-    lastField = header.names().size() - 1;
-    lastName = header.names().getLast().getBytes(UTF_8);
+    headerMatcher = new HeaderMatcher(header.names());
   }
 
   void checkRecord(TextRecord record) {
-    // A concatenated file may start with a byte-order mark.
-    if (record.getFieldCount() == lastField + 1
-        && record.hasText(lastField, lastName)
-        && record.getTexts().stream()
-            .map(text -> text.replace("\uFEFF", ""))
-            .toList()
-            .equals(header.names())) {
+    if (headerMatcher.matchesRecord(record)) {
       throw createError(record.getLineNumber(), "repeats the header", header.lineNumber());
     }
     boolean isTotal = isTotal(record);

@@ -38,8 +38,8 @@ final class S3Download {
   private final LoadListener listener;
   private final Map<Path, PendingFile> files = new TreeMap<>();
 
-  /** Whether or not it exists, each log directory above the arguments is listed once. */
-  private final Map<Path, List<String>> ancestorListings = new HashMap<>();
+  /** Each possible log directory above the arguments is listed once. Empty if that was denied. */
+  private final Map<Path, Optional<List<String>>> ancestorListings = new HashMap<>();
 
   /** An object is copied to {@code root/bucket/key}. */
   S3Download(
@@ -83,13 +83,16 @@ final class S3Download {
                         path ->
                             path.startsWith(argument)
                                 ? findNames(listed, bucket.relativize(path) + "/")
-                                : ancestorListings.computeIfAbsent(
-                                    path, _ -> listNames(reader, bucket.relativize(path) + "/")))
+                                : ancestorListings
+                                    .computeIfAbsent(
+                                        path, _ -> listNames(reader, bucket.relativize(path) + "/"))
+                                    .orElse(List.of()))
                     .filter(names -> !names.isEmpty()));
     for (S3Object object : objects) {
       Path path = resolveKey(bucket, object.name());
       if (checksTableLogs) {
         tableLogs.checkAncestors(path);
+        findDeniedLog(path).ifPresent(log -> TableLogGuard.checkUnlistedAncestor(path, log));
       }
       files.put(path, new PendingFile(reader, object, path));
     }
@@ -143,6 +146,12 @@ final class S3Download {
         .toList();
   }
 
+  private Optional<Path> findDeniedLog(Path file) {
+    return TableLogGuard.listLogDirectories(file)
+        .filter(log -> ancestorListings.containsKey(log) && ancestorListings.get(log).isEmpty())
+        .findFirst();
+  }
+
   private void copyRange(PendingFile file, long offset) {
     int length = (int) Math.min(RANGE_BYTES, file.object.sizeBytes() - offset);
     ByteBuffer content = ByteBuffer.wrap(file.reader.readRange(file.object, offset, length));
@@ -166,7 +175,8 @@ final class S3Download {
     try {
       return reader.findObject(key);
     } catch (TrivetException error) {
-      if (S3Reader.isAccessDenied(error) && !listNames(reader, key + "/").isEmpty()) {
+      if (S3Reader.isAccessDenied(error)
+          && !listNames(reader, key + "/").orElse(List.of()).isEmpty()) {
         return Optional.empty();
       }
       throw error;
@@ -180,15 +190,16 @@ final class S3Download {
         .toList();
   }
 
-  /** A policy may allow only the argument's own prefix. Such a load cannot see a log above it. */
-  private static List<String> listNames(S3Reader reader, String prefix) {
+  /** Returns nothing if the listing is denied: a policy may allow only the argument's prefix. */
+  private static Optional<List<String>> listNames(S3Reader reader, String prefix) {
     try {
-      return reader.listObjects(prefix).stream()
-          .map(object -> object.name().substring(prefix.length()))
-          .toList();
+      return Optional.of(
+          reader.listObjects(prefix).stream()
+              .map(object -> object.name().substring(prefix.length()))
+              .toList());
     } catch (TrivetException error) {
       if (S3Reader.isAccessDenied(error)) {
-        return List.of();
+        return Optional.empty();
       }
       throw error;
     }
