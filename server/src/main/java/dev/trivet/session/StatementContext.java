@@ -358,6 +358,11 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
   }
 
   @Override
+  public void reserveStagedBytes(long bytes) {
+    session.transaction().addStagedBytes(bytes);
+  }
+
+  @Override
   public void reserveWorkingBytes(long bytes) {
     workingMemory.resize(workingMemory.getBytes() + bytes);
   }

@@ -29,6 +29,9 @@ public interface DefinitionContext extends SessionContext {
 
   TemporarySchema getTemporarySchema();
 
+  /** Reserves memory for changes that the statement's text does not show, until the commit. */
+  void reserveStagedBytes(long bytes);
+
   void sendNotice(String message);
 
   void sendWarning(SqlState sqlState, String message);

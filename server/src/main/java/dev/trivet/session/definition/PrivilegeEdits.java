@@ -56,7 +56,7 @@ record PrivilegeEdits(
           SqlState.INVALID_GRANT_OPERATION, "grant options can only be granted to roles");
     }
     TimeSlice.checkpoint();
-    context.reserveWorkingBytes(BYTES_PER_GRANT * granteeIds.size() * grantorIds.size());
+    context.reserveStagedBytes(BYTES_PER_GRANT * granteeIds.size() * grantorIds.size());
     List<Acl.Grant> grants = new ArrayList<>();
     for (long granteeId : granteeIds) {
       grantorIds.forEach(

@@ -1,6 +1,10 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.AccessControl;
+import dev.trivet.catalog.Acl;
+import dev.trivet.catalog.AclEdit;
+import dev.trivet.catalog.ObjectEdit;
+import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
@@ -38,6 +42,33 @@ public record UndropTableHandler(QualifiedName name) implements DefinitionHandle
             target.schema.id(),
             access.getRole().id(),
             target.dropped.withdrawnLabelIds().size());
+    restorePublicGrants(table, context, transaction);
+  }
+
+  /** {@code UndropTable} omits these, and stored entries must replay unchanged. */
+  private static void restorePublicGrants(
+      Table table, DefinitionContext context, Transaction transaction) {
+    long ownerId =
+        context
+            .getSnapshot()
+            .getState()
+            .findRole(table.getOwnerId())
+            .orElse(context.getAccess().getRole())
+            .id();
+    List<Acl.Grant> grants =
+        table.getAcl().grants().stream()
+            .filter(grant -> grant.granteeId() == ObjectIds.PUBLIC_ROLE)
+            .map(
+                grant ->
+                    grant.grantorId() == table.getOwnerId()
+                        ? new Acl.Grant(grant.granteeId(), ownerId, grant.privilege(), false)
+                        : grant)
+            .toList();
+    if (!grants.isEmpty()) {
+      // With cascade, a grant whose grantor was dropped is left out.
+      AclEdit edit = new AclEdit(grants, false, true);
+      transaction.getObjectChanges().editObjects(List.of(new ObjectEdit.EditAcl(table.id(), edit)));
+    }
   }
 
   /** Returns the table that the statement restores, and its schema. */
