@@ -57,6 +57,18 @@ public record ExecutionOptions(
         limits);
   }
 
+  public ExecutionOptions withoutResultLimit() {
+    return new ExecutionOptions(
+        batchRowCount,
+        memoryBytes,
+        usesBufferCache,
+        sharesFairly,
+        minDirectBlockBytes,
+        exchangeCompression,
+        choices,
+        limits.withoutResultLimit());
+  }
+
   public long getGrantBytes() {
     return Math.min(limits.maxMemoryBytes(), memoryBytes == 0 ? Long.MAX_VALUE : memoryBytes);
   }

@@ -18,4 +18,10 @@ public record UserLimits(
   public static final long UNLIMITED = Long.MAX_VALUE;
   public static final UserLimits NONE =
       new UserLimits(0, 1, UNLIMITED, UNLIMITED, UNLIMITED, UNLIMITED);
+
+  /** Returns the limits of a query whose rows do not go to the client. */
+  public UserLimits withoutResultLimit() {
+    return new UserLimits(
+        userId, weight, maxRunningCount, maxMemoryBytes, maxTemporaryBytes, UNLIMITED);
+  }
 }

@@ -109,6 +109,18 @@ class RoleLimitTest {
     assertThat(client.selectRows("TABLE copied")).hasSize(10_000);
   }
 
+  /** Bug 2184. */
+  @Test
+  void resultLimitExemptsTheIterationsOfARecursion() throws SQLException {
+    SqlClient client = createUser("recurser", "trivet.max_result_bytes = '100kB'");
+    String chain =
+        "WITH RECURSIVE chain AS (SELECT md5(i::text) AS code, 1 AS depth FROM generate_series(1, 10000) i "
+            + "UNION ALL SELECT code, depth + 1 FROM chain WHERE depth < 2) ";
+    client.assertRows(chain + "SELECT count(DISTINCT code), count(*) FROM chain", "10000|20000");
+    client.execute("CREATE TEMPORARY TABLE copied AS " + chain + "TABLE chain");
+    client.assertError(chain + "TABLE chain", "53400", "trivet.max_result_bytes = 102400");
+  }
+
   @Test
   void theMemoryLimitCausesASpillWhichTheDiskLimitRefuses() throws SQLException {
     SqlClient client = createUser("joiner", "trivet.max_memory_bytes = '4MB'");

@@ -155,7 +155,7 @@ final class RecursiveEvaluator {
             query.withPlan(resolvePlan(plan), plan.outputs()),
             request.snapshot(),
             request.settings(),
-            request.options(),
+            request.options().withoutResultLimit(),
             new QueryProgress(),
             null);
     try (BatchReader result = runner.apply(iteration)) {
