@@ -54,7 +54,7 @@ at a hundredth for 60 s, because high outliers counted as noise. The spread now 
 **Result.** One load of scale factor 30 on `siltmark-240`, at a load average of 250 to 550, logged no verdict and no comparison. The run
 ended about 40 s after the load, for lack of memory on the shared machine, so it says little about queries.
 
-**What remains.** A load that outlasts a verdict by the failure timeout still gives up that replica, and then fails if the partner
-dies, as after two deaths. Writers would have to change their replica map during a load to avoid that.
+**What remained.** A load that outlasted a verdict by the failure timeout still gave up that replica, and then failed if the partner
+died. That is [bug 2211](bug-2211-load-fails-with-partner-of-degraded-worker.md).
 
 **Tests.** `DegradationDetectorTest.noiseDegradesNoWorkerAndCausesFewProbes` and `DegradedWorkerTest.loadSurvivesTheLossOfAPartnerRightAfterAVerdict`.

@@ -1,6 +1,6 @@
 # Bug 1441: a running write waits for workers that are already declared failed
 
-**Open.** It costs time only: each statement succeeded. No test covers it.
+**Fixed** as [bug 2210](bug-2210-write-waits-for-frozen-worker.md). It cost time only: each statement succeeded.
 
 **Symptom.** On six workers in three racks, freeze some with `SIGSTOP`, and at once start these statements on tables of 50,000 rows.
 One trial each at 426916dc, on a busy machine, in seconds:

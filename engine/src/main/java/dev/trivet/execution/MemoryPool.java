@@ -7,7 +7,6 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.WorkMeter;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -141,11 +140,14 @@ public final class MemoryPool {
    * and it still does not fit, waiting cannot help, and the reservation is empty.
    */
   public MemoryReservation awaitReservation(long workingBytes) {
-    return awaitReservation(workingBytes, _ -> {});
+    return awaitReservation(workingBytes, _ -> true);
   }
 
-  /** Like the other {@code awaitReservation}, and reports the nanoseconds so far at each poll. */
-  public MemoryReservation awaitReservation(long workingBytes, LongConsumer onWait) {
+  /**
+   * Like the other {@code awaitReservation}. At each poll, {@code continuesWait} gets the
+   * nanoseconds so far. If it returns false, the reservation may be empty.
+   */
+  public MemoryReservation awaitReservation(long workingBytes, LongPredicate continuesWait) {
     long startNanos = System.nanoTime();
     long bytes = Math.min(workingBytes, limitBytes / 2);
     long maxBytes = (long) (limitBytes * BACKGROUND_FRACTION);
@@ -158,9 +160,7 @@ public final class MemoryPool {
         synchronized (root) {
           mayWait = root.grantedBytes > limitBytes * MIN_AWAITED_FRACTION;
         }
-        if (mayWait) {
-          onWait.accept(System.nanoTime() - startNanos);
-        }
+        mayWait = mayWait && continuesWait.test(System.nanoTime() - startNanos);
       }
       return reservation;
     } finally {

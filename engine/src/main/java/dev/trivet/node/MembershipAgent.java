@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,10 @@ public final class MembershipAgent implements AutoCloseable {
   private final Set<String> unreachableIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, NodeAddress> addressesByIncarnation = new ConcurrentHashMap<>();
   private final PeriodicTask heartbeats;
+
+  /** Has its own thread, because a system call on a stalled disk must not delay a heartbeat. */
+  private final PeriodicTask writabilityChecks;
+
   private final CarrierWatchdog watchdog;
   private final SlowdownMonitor slowdownMonitor;
   private final List<DiskWatchdog> diskWatchdogs;
@@ -61,6 +66,7 @@ public final class MembershipAgent implements AutoCloseable {
   private volatile List<String> workerIds = List.of();
   private volatile boolean isCalibrated;
   private volatile boolean caughtUp;
+  private volatile boolean isWritable = true;
   private volatile boolean closed;
 
   /** Starts sending heartbeats, so the worker's other services must be running. */
@@ -70,7 +76,8 @@ public final class MembershipAgent implements AutoCloseable {
       HistoryFile historyFile,
       DiskGuard diskGuard,
       RoundFence fence,
-      ExchangeService exchanges) {
+      ExchangeService exchanges,
+      BooleanSupplier hasWritableDisk) {
     this.node = node;
     this.rateService = rateService;
     this.historyFile = historyFile;
@@ -109,6 +116,12 @@ public final class MembershipAgent implements AutoCloseable {
     transport.register(CalibrateWorker.class, this::calibrateWorker);
     transport.addDisconnectListener(this::acceptDisconnect);
     heartbeats.start();
+    writabilityChecks =
+        new PeriodicTask(
+            "writability-check",
+            config.timing().heartbeatInterval(),
+            () -> setWritable(hasWritableDisk.getAsBoolean()));
+    writabilityChecks.start();
     diskGuard.startChecks(this::triggerHeartbeats, this::reportMissingFiles);
     slowdownMonitor = new SlowdownMonitor(rateService, this::triggerHeartbeats);
   }
@@ -117,6 +130,7 @@ public final class MembershipAgent implements AutoCloseable {
   public void close() {
     closed = true;
     slowdownMonitor.close();
+    writabilityChecks.close();
     heartbeats.close();
     // After a crash the transport is already closed, so these calls fail.
     Futures.awaitQuietly(
@@ -166,6 +180,7 @@ public final class MembershipAgent implements AutoCloseable {
                         sequence,
                         rates,
                         caughtUp && diskGuard.isRecorded(),
+                        isWritable,
                         idle,
                         lastReply))
                 .thenAccept(reply -> acceptReply(coordinatorId, reply));
@@ -187,6 +202,13 @@ public final class MembershipAgent implements AutoCloseable {
   private void reportMissingFiles() {
     caughtUp = false;
     triggerHeartbeats();
+  }
+
+  private void setWritable(boolean newValue) {
+    if (isWritable != newValue) {
+      isWritable = newValue;
+      triggerHeartbeats();
+    }
   }
 
   private void triggerHeartbeats() {

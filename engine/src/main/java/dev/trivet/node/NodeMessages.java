@@ -33,6 +33,7 @@ public final class NodeMessages {
    * @param sequence increases, because calls may overtake each other
    * @param rates null until the worker has been calibrated
    * @param caughtUp the last value of {@link SetCaughtUp}, or false after a later absence
+   * @param isWritable whether a disk can take new files
    * @param idle whether the next heartbeat may take {@link #IDLE_INTERVAL_COUNT} intervals
    * @param lastReply proves that the coordinator's messages reach the worker too
    */
@@ -43,6 +44,7 @@ public final class NodeMessages {
       long sequence,
       @Nullable NodeRates rates,
       boolean caughtUp,
+      boolean isWritable,
       boolean idle,
       @Nullable HeartbeatReply lastReply)
       implements Request<HeartbeatReply> {

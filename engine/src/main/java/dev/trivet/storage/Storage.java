@@ -66,6 +66,12 @@ import dev.trivet.storage.write.EncoderSlots;
 import dev.trivet.storage.write.LoadCompactor;
 import dev.trivet.storage.write.LoadSealer;
 import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.StagedRowTransfer;
+import dev.trivet.storage.write.StagedRowTransfer.FetchStagedRows;
+import dev.trivet.storage.write.StagedRowTransfer.GetSubstitutes;
+import dev.trivet.storage.write.StagedRowTransfer.ReadStagedRows;
+import dev.trivet.storage.write.StagedRowTransfer.RedirectRows;
+import dev.trivet.storage.write.StagedRowTransfer.Substitutes;
 import dev.trivet.storage.write.StagingArea;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +101,7 @@ public final class Storage implements AutoCloseable {
    *
    * @param resizeReservation sets storage's share of the pool, or returns false if it has no room
    * @param awaitMemory waits until it has reserved an encoder's bytes, and returns their release
+   * @param awaitCopyMemory like {@code awaitMemory}, for copies of sections
    * @param needsAdmission whether peers may read {@link LegacyLoads} only after a coordinator's
    *     check
    */
@@ -104,6 +111,7 @@ public final class Storage implements AutoCloseable {
       Sizing sizing,
       LongPredicate resizeReservation,
       LongFunction<Runnable> awaitMemory,
+      LongFunction<Runnable> awaitCopyMemory,
       BufferCache cache,
       CpuScheduler cpu,
       boolean needsAdmission) {
@@ -131,12 +139,21 @@ public final class Storage implements AutoCloseable {
     appendPermits = new AppendPermits(staging, sizing);
     transport.registerForTokens(AppendPermits.AcquirePermit.class, this::acquirePermit);
     transport.registerForTokens(AppendRows.class, this::appendRows);
+    transport.registerForTokens(GetSubstitutes.class, this::getSubstitutes);
+    transport.registerAction(
+        RedirectRows.class,
+        request -> staging.openLoad(request.loadId()).redirectRows(request.substitutes()));
+    StagedRowTransfer transfer = new StagedRowTransfer(transport, staging, diskSet, loadAccount);
+    transport.register(FetchStagedRows.class, transfer::fetchRows);
+    transport.registerWithPayload(ReadStagedRows.class, call -> transfer.readRows(call.request()));
     transport.register(SealLoad.class, sealer::sealClientLoad);
     transport.register(
         CompactLoads.class,
         new LoadCompactor(scanResources, staging, sealer, sizing, maintenanceAccount)::compact);
+    // With a limit of its own, a copy does not queue behind a compaction that waits for a query.
     SectionCopier copier =
-        new SectionCopier(store, replicas, writeMemory, sizing, maintenanceAccount);
+        new SectionCopier(
+            store, replicas, new WriteMemory(sizing, awaitCopyMemory), sizing, maintenanceAccount);
     FileRewriter rewriter = new FileRewriter(store, copier, maintenanceAccount);
     transport.register(CopySections.class, copier::copySections);
     // With a limit of its own, a stalled object store cannot block the seal of a load.
@@ -288,6 +305,11 @@ public final class Storage implements AutoCloseable {
     return new Reply<>(appendPermits.acquirePermit(call.request(), call.sourceNodeId()));
   }
 
+  private Reply<Substitutes> getSubstitutes(Call<GetSubstitutes> call) {
+    checkTokenScope(call, call.request().loadId());
+    return new Reply<>(staging.getSubstitutes(call.request().loadId()));
+  }
+
   private Reply<Void> appendRows(Call<AppendRows> call) {
     checkTokenScope(call, call.request().loadId());
     if (call.payload().length > 0) {
@@ -299,9 +321,13 @@ public final class Storage implements AutoCloseable {
       }
     } else {
       // Ends the wait of a writer whose rows are queued for a slow link or disk.
-      staging.checkNotClosed(call.request().loadId());
+      staging.checkAcceptsRows(call.request().loadId());
     }
     return Reply.ofPayload(Reply.NO_PAYLOAD);
+  }
+
+  public boolean hasWritableDisk() {
+    return diskSet.hasWritableDisk();
   }
 
   public long getFreeBytes() {

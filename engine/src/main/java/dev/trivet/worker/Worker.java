@@ -59,6 +59,7 @@ public final class Worker implements AutoCloseable {
                 config.getSizing(),
                 memoryPool.createReservation()::tryResize,
                 bytes -> awaitWriteMemory(memoryPool, bytes),
+                new CopyMemory(memoryPool)::awaitMemory,
                 cache,
                 cpu,
                 /* needsAdmission= */ true));
@@ -90,7 +91,13 @@ public final class Worker implements AutoCloseable {
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(
         new MembershipAgent(
-            node, rates, storage.getHistoryFile(), diskGuard, storage.getRoundFence(), exchanges));
+            node,
+            rates,
+            storage.getHistoryFile(),
+            diskGuard,
+            storage.getRoundFence(),
+            exchanges,
+            storage::hasWritableDisk));
   }
 
   /** Runs the worker that the TOML file {@code arguments[0]} configures. */
@@ -149,9 +156,10 @@ public final class Worker implements AutoCloseable {
     };
   }
 
-  /** Maintenance may wait, unless a load does too, perhaps for the encoder that it holds. */
-  private void reportMemoryWait(long waitNanos) {
+  /** A compaction may wait, unless a load does too, perhaps for the encoder that it holds. */
+  private boolean reportMemoryWait(long waitNanos) {
     preemptor.reportWait(Math.min(waitNanos, storage.getLongestClientSealNanos()));
+    return true;
   }
 
   public Node getNode() {

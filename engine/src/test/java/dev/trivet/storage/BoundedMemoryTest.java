@@ -23,6 +23,7 @@ import dev.trivet.storage.table.Deletions;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
 import dev.trivet.storage.write.AppendPermits;
+import dev.trivet.storage.write.BatchEntry;
 import dev.trivet.storage.write.BatchSummary;
 import dev.trivet.storage.write.ReplicaSender;
 import dev.trivet.storage.write.StagedBatch;
@@ -90,7 +91,7 @@ class BoundedMemoryTest {
       byte[] bytes = new byte[1 << 20];
       bytes[0] = 1;
 
-      sender.addBatch(0, new BatchSummary(1, bytes.length, new long[0]), bytes);
+      sender.addBatch(new BatchEntry(0, 0, new BatchSummary(1, bytes.length, new long[0]), bytes));
       sender.awaitReply();
 
       assertThat(sender.getFailure()).isNull();

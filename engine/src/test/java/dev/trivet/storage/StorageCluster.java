@@ -160,6 +160,7 @@ public final class StorageCluster implements AutoCloseable {
                 return bytes <= sizing.memoryBytes();
               },
               _ -> () -> {},
+              _ -> () -> {},
               cache,
               new CpuScheduler(1),
               /* needsAdmission= */ false);

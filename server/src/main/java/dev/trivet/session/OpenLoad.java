@@ -13,6 +13,7 @@ import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.concurrent.FutureTask;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,11 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   private final String label;
   private final Transaction transaction;
   private final Function<LoadTarget, LoadWriter> createWriter;
+  private final Predicate<String> isStalled;
   private final MemoryReservation memory;
   private Load load;
   private LoadWriter writer;
+  private boolean hasCoordinatorRows;
   private boolean hasWorkerWrite;
   private MultisetHash.@Nullable Scheme hashScheme;
   private @Nullable LoadedRows workerRows;
@@ -49,7 +52,8 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
     createWriter =
         target ->
             LoadWriter.createOnCoordinator(session.getServices().transport(), target, bufferBytes);
-    writer = createWriter.apply(load.getTarget());
+    isStalled = session.getServices().queryRunner()::isStalled;
+    writer = openWriter(load);
     memory = session.memory().reserveBytes(writer.getRetainedBytes(), "a load");
   }
 
@@ -57,6 +61,7 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   @Override
   public LoadTarget beginWrite() {
     discardWrite();
+    replaceFailedReplicas();
     hasWorkerWrite = true;
     return load.getTarget();
   }
@@ -65,7 +70,7 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   public void discardWrite() {
     if (hasWorkerWrite) {
       load = transaction.restartLoad(load);
-      writer = createWriter.apply(load.getTarget());
+      writer = openWriter(load);
       hasWorkerWrite = false;
       workerRows = null;
     }
@@ -96,6 +101,8 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   }
 
   public void writeRows(Batch batch) {
+    replaceFailedReplicas();
+    hasCoordinatorRows = true;
     memory.resize(Math.max(memory.getBytes(), writer.getPeakBytes(batch)));
     writer.accept(batch);
   }
@@ -122,6 +129,19 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
 
   void abortLoad() {
     transaction.abortLoad(load);
+  }
+
+  private LoadWriter openWriter(Load target) {
+    LoadWriter opened = createWriter.apply(target.getTarget());
+    opened.setFailureCheck(target::tryAbandonFailedWorker);
+    return opened;
+  }
+
+  /** A load begins before its statement's query, during which workers may have failed. */
+  private void replaceFailedReplicas() {
+    if (!hasCoordinatorRows && !hasWorkerWrite && load.replaceFailedReplicas(isStalled)) {
+      writer = openWriter(load);
+    }
   }
 
   private WriteSummary finishWrite() {

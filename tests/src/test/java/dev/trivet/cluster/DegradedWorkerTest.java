@@ -12,13 +12,17 @@ import dev.trivet.node.NodeConfig.Throttles;
 import dev.trivet.node.NodeState;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.table.StorageMessages.CopySections;
 import dev.trivet.storage.table.StorageMessages.ListInventory;
+import dev.trivet.storage.table.StorageMessages.SealLoad;
+import dev.trivet.storage.write.StagedRowTransfer.RedirectRows;
 import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -153,24 +157,9 @@ class DegradedWorkerTest extends ClusterFixture {
     try (SqlClient client = startLoadedCluster();
         SqlClient loader = new SqlClient(cluster.connect())) {
       loader.execute("CREATE TABLE numbers (id int)");
-      byte[] rows =
-          IntStream.range(0, 1_000_000)
-              .mapToObj(id -> id + "\n")
-              .collect(Collectors.joining())
-              .getBytes(StandardCharsets.UTF_8);
       CopyIn copy = loader.getCopyManager().copyIn("COPY numbers FROM STDIN");
-      copy.writeToCopy(rows, 0, rows.length);
-      copy.flushCopy();
-      waitUntil(
-          "the victim has staged rows",
-          () ->
-              !Futures.await(
-                      cluster
-                          .getNode("coordinator-0")
-                          .getTransport()
-                          .call(VICTIM, new ListInventory()))
-                  .stagedLoadIds()
-                  .isEmpty());
+      writeNumbers(copy, 0, 1_000_000);
+      waitUntilVictimHasStagedRows();
       String partnerId = findPartnerId();
       setRate(VICTIM, NodeResource.LINK, USABLE_RATE);
       CompletableFuture<List<String>> join = Futures.supplyAsync(() -> client.selectRows(JOIN));
@@ -185,6 +174,104 @@ class DegradedWorkerTest extends ClusterFixture {
           "numbers|0",
           "source|1");
     }
+  }
+
+  /** Bug 2211. The victim has the first rows, and the substitutes have the later ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void redirectedLoadSurvivesTheLossOfAPartner(boolean killsPartner) throws SQLException {
+    try (SqlClient client = startLoadedCluster();
+        SqlClient loader = new SqlClient(cluster.connect())) {
+      loader.execute("CREATE TABLE numbers (id int)");
+      CopyIn copy = loader.getCopyManager().copyIn("COPY numbers FROM STDIN");
+      writeNumbers(copy, 0, 1_000_000);
+      waitUntilVictimHasStagedRows();
+      CompletableFuture<Void> redirection = new CompletableFuture<>();
+      cluster
+          .getNode(VICTIM)
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof RedirectRows) {
+                  redirection.complete(null);
+                }
+              });
+      setRate(VICTIM, NodeResource.LINK, USABLE_RATE);
+      client.assertRows(JOIN, JOIN_RESULT);
+      waitUntil("the load's rows are redirected", redirection::isDone);
+      writeNumbers(copy, 1_000_000, 2_000_000);
+      if (killsPartner) {
+        cluster.killNode(findPartnerId());
+      }
+      writeNumbers(copy, 2_000_000, 3_000_000);
+      assertThat(copy.endCopy()).isEqualTo(3_000_000);
+      // Each section must be on two of the other workers.
+      cluster.killNode(killsPartner ? VICTIM : findPartnerId());
+      client.assertRows("SELECT count(*), sum(id) FROM numbers", "3000000|4499998500000");
+    }
+  }
+
+  /** Bug 2211. The verdict follows the start of the seal, and the partner dies before any copy. */
+  @Test
+  void abandonedSealCountsIfThePartnerDies() throws Exception {
+    try (SqlClient client = startLoadedCluster();
+        SqlClient loader = new SqlClient(cluster.connect())) {
+      loader.execute("CREATE TABLE numbers (id int)");
+      CompletableFuture<Void> sealStart = new CompletableFuture<>();
+      CompletableFuture<Void> copyStart = new CompletableFuture<>();
+      CompletableFuture<Void> kill = new CompletableFuture<>();
+      for (String nodeId : cluster.getWorkerIds()) {
+        cluster
+            .getNode(nodeId)
+            .getTransport()
+            .setRequestInterceptor(
+                request -> {
+                  if (request instanceof CopySections
+                      || (request instanceof SealLoad && nodeId.equals(VICTIM))) {
+                    (request instanceof SealLoad ? sealStart : copyStart).complete(null);
+                    Futures.await(kill.copy());
+                  }
+                });
+      }
+      CopyIn copy = loader.getCopyManager().copyIn("COPY numbers FROM STDIN");
+      writeNumbers(copy, 0, 100_000);
+      FutureTask<Long> rowCount = new FutureTask<>(copy::endCopy);
+      Thread.startVirtualThread(rowCount);
+      try {
+        waitUntil("the victim seals", sealStart::isDone);
+        setRate(VICTIM, NodeResource.LINK, USABLE_RATE);
+        client.assertRows(JOIN, JOIN_RESULT);
+        waitUntil("a substitute copies", copyStart::isDone);
+        cluster.killNode(findPartnerId());
+      } finally {
+        kill.complete(null);
+      }
+      assertThat(rowCount.get()).isEqualTo(100_000);
+      client.assertRows("SELECT count(*), sum(id) FROM numbers", "100000|4999950000");
+    }
+  }
+
+  private static void writeNumbers(CopyIn copy, int start, int end) throws SQLException {
+    byte[] rows =
+        IntStream.range(start, end)
+            .mapToObj(id -> id + "\n")
+            .collect(Collectors.joining())
+            .getBytes(StandardCharsets.UTF_8);
+    copy.writeToCopy(rows, 0, rows.length);
+    copy.flushCopy();
+  }
+
+  private void waitUntilVictimHasStagedRows() {
+    waitUntil(
+        "the victim has staged rows",
+        () ->
+            !Futures.await(
+                    cluster
+                        .getNode("coordinator-0")
+                        .getTransport()
+                        .call(VICTIM, new ListInventory()))
+                .stagedLoadIds()
+                .isEmpty());
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.trivet.io.network.Transport;
 import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.write.AppendPermits;
 import dev.trivet.storage.write.AppendRows;
+import dev.trivet.storage.write.BatchEntry;
 import dev.trivet.storage.write.BatchSummary;
 import dev.trivet.storage.write.ReplicaSender;
 import java.nio.file.Path;
@@ -71,7 +72,8 @@ class SmallMessageMemoryTest {
       byte[] payload = new byte[MESSAGE_BYTES];
       for (long writerId = 0; writerId < writerCount; writerId++) {
         new ReplicaSender(sender, "worker-0", loadId, writerId, new IoAccount())
-            .addBatch(0, new BatchSummary(1, MESSAGE_BYTES, new long[0]), payload);
+            .addBatch(
+                new BatchEntry(0, 0, new BatchSummary(1, MESSAGE_BYTES, new long[0]), payload));
       }
 
       InProcessCluster.waitUntil(

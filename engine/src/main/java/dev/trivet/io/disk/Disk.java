@@ -164,6 +164,11 @@ public final class Disk {
     return findFreeBytes().orElse(0);
   }
 
+  /** Returns false if the directory is missing, or its file system or mode refuses writes. */
+  public boolean isWritable() {
+    return trackOperation(0, () -> Files.isWritable(root));
+  }
+
   /**
    * Like {@link #getFreeBytes}, for a decision that must distinguish a failure from a full disk.
    */

@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class DiskSet {
   private static final Logger LOG = LoggerFactory.getLogger(DiskSet.class);
 
+  private static final long MIN_WRITABLE_BYTES = 1 << 20;
+
   private final List<Disk> disks;
   private final Sizing sizing;
   private final RecentFailures<Disk> failedDisks = new RecentFailures<>();
@@ -68,6 +70,16 @@ public final class DiskSet {
   public int getRequestBytes() {
     return sizing.getBackgroundRequestBytes(
         disks.stream().mapToLong(disk -> disk.getRates().getRequestBytes()).max().orElseThrow());
+  }
+
+  /** Returns false if each disk is full, is read-only, or has recently failed a write. */
+  public boolean hasWritableDisk() {
+    return listUsableDisks().stream()
+        .anyMatch(
+            disk ->
+                !failedDisks.contains(disk)
+                    && disk.getFreeBytes() >= MIN_WRITABLE_BYTES
+                    && disk.isWritable());
   }
 
   /** Returns the free space of the disks that new files use. */

@@ -20,8 +20,10 @@ import dev.trivet.storage.table.StorageMessages.SectionSummary;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -43,6 +45,7 @@ public final class LoadSealer {
   private final Sizing sizing;
   private final CpuScheduler cpu;
   private final Queue<Long> clientSealStartNanos = new ConcurrentLinkedQueue<>();
+  private final Map<Long, CompletableFuture<Void>> sealEndsByLoad = new ConcurrentHashMap<>();
   private final IoAccount account = BackgroundAccounts.createForLoads();
 
   public LoadSealer(
@@ -70,14 +73,24 @@ public final class LoadSealer {
     return new SealedSections(summarizeSections(request.loadId(), request.buckets()), domains);
   }
 
-  /** Like {@link #seal}, for a load that a client waits for. */
+  /**
+   * Like {@link #seal}, for a load that a client waits for. A repeated request first waits for the
+   * running one.
+   */
   public SealedSections sealClientLoad(SealLoad request) {
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    for (CompletableFuture<Void> running;
+        (running = sealEndsByLoad.putIfAbsent(request.loadId(), end)) != null; ) {
+      Futures.await(running.copy());
+    }
     Long startNanos = System.nanoTime();
     clientSealStartNanos.add(startNanos);
     try {
       return seal(request);
     } finally {
       clientSealStartNanos.remove(startNanos);
+      sealEndsByLoad.remove(request.loadId());
+      end.complete(null);
     }
   }
 

@@ -21,8 +21,10 @@ import dev.trivet.storage.write.BucketPartitioner.Partitions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 
 /**
  * Sends rows of one load to the replicas of their buckets. A load may have many writers, each used
@@ -66,6 +68,9 @@ public final class LoadWriter implements BatchSink {
   private final BatchBuilder buffer;
   private final StagingEncoder encoder;
   private final long[] bucketRowCounts;
+  private final Senders owner = new Senders();
+  private Predicate<String> tryAbandonWorker = _ -> false;
+  private int batchCount;
   private long bufferedBytes;
   private boolean isFinished;
   private boolean namesUnreachableWorkers = true;
@@ -137,6 +142,13 @@ public final class LoadWriter implements BatchSink {
             .formatted(target.tableName(), bucket, details));
   }
 
+  /**
+   * Ends the writes to a worker for which {@code check} holds before a message, without a timeout.
+   */
+  public void setFailureCheck(Predicate<String> check) {
+    tryAbandonWorker = check;
+  }
+
   /** Returns the most memory that this writer holds between two batches. */
   public long getRetainedBytes() {
     return BUFFER_COPY_COUNT * bufferBytes + (long) BYTES_PER_COLUMN * types.size();
@@ -168,7 +180,11 @@ public final class LoadWriter implements BatchSink {
   @Override
   public void finish() {
     flush();
-    senders.values().forEach(ReplicaSender::awaitReply);
+    // A reply can redirect batches to a sender that was already flushed.
+    while (senders.values().stream().anyMatch(ReplicaSender::hasPendingRows)) {
+      List.copyOf(senders.values()).forEach(ReplicaSender::flush);
+      List.copyOf(senders.values()).forEach(ReplicaSender::awaitReply);
+    }
     checkReplicas();
     isFinished = true;
   }
@@ -212,7 +228,7 @@ public final class LoadWriter implements BatchSink {
       encoder.encodeRange(
           batch, starts[i], starts[i + 1], (summary, bytes) -> sendBatch(bucket, summary, bytes));
     }
-    senders.values().forEach(ReplicaSender::flush);
+    List.copyOf(senders.values()).forEach(ReplicaSender::flush);
     buffer.clear();
     bufferedBytes = 0;
     checkReplicas();
@@ -225,11 +241,10 @@ public final class LoadWriter implements BatchSink {
           "a row of table \"%s\" has %d bytes, which exceeds the limit of %d"
               .formatted(target.tableName(), bytes.length, MAX_ROW_BYTES));
     }
+    batchCount = Math.incrementExact(batchCount);
+    BatchEntry entry = new BatchEntry(bucket, batchCount, summary, bytes);
     for (String nodeId : target.replicaMap().getReplicas(bucket)) {
-      senders
-          .computeIfAbsent(
-              nodeId, _ -> new ReplicaSender(transport, nodeId, target.loadId(), writerId, account))
-          .addBatch(bucket, summary, bytes);
+      owner.openSender(nodeId).addBatch(entry);
     }
     bucketRowCounts[bucket] += summary.rowCount();
   }
@@ -246,12 +261,20 @@ public final class LoadWriter implements BatchSink {
     return failures;
   }
 
+  private boolean hasSubstitute(int bucket, Set<String> failedIds) {
+    return target.replicaMap().getReplicas(bucket).stream()
+        .flatMap(nodeId -> owner.openSender(nodeId).findSubstituteId(bucket).stream())
+        .anyMatch(nodeId -> !failedIds.contains(nodeId));
+  }
+
   /** Throws if a bucket with rows has lost all its replicas. */
   private void checkReplicas() {
     Map<String, String> failures = listFailures();
     for (int bucket = 0; !failures.isEmpty() && bucket < bucketRowCounts.length; bucket++) {
       List<String> nodeIds = target.replicaMap().getReplicas(bucket);
-      if (bucketRowCounts[bucket] > 0 && failures.keySet().containsAll(nodeIds)) {
+      if (bucketRowCounts[bucket] > 0
+          && failures.keySet().containsAll(nodeIds)
+          && !hasSubstitute(bucket, failures.keySet())) {
         failures.keySet().retainAll(nodeIds);
         ReplicaSender sender = requireNonNull(senders.get(nodeIds.getFirst()));
         TrivetException failure = requireNonNull(sender.getFailure());
@@ -263,6 +286,22 @@ public final class LoadWriter implements BatchSink {
             "cannot load table \"%s\": every replica of bucket %d failed: %s"
                 .formatted(target.tableName(), bucket, failures));
       }
+    }
+  }
+
+  private final class Senders implements ReplicaSender.Owner {
+    @Override
+    public ReplicaSender openSender(String nodeId) {
+      return senders.computeIfAbsent(
+          nodeId,
+          _ ->
+              new ReplicaSender(
+                  transport, nodeId, new AppendRows(target.loadId(), writerId), account, this));
+    }
+
+    @Override
+    public boolean tryAbandonWorker(String nodeId) {
+      return tryAbandonWorker.test(nodeId);
     }
   }
 }

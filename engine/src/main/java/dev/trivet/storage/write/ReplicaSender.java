@@ -1,15 +1,25 @@
 package dev.trivet.storage.write;
 
+import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.message.Reply;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.file.PeerCalls;
+import dev.trivet.storage.write.StagedRowTransfer.GetSubstitutes;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/** One writer's messages to one worker. At most one is in flight, and a failure is final. */
+/**
+ * One writer's messages to one worker. At most one is in flight, and a failure is final. If the
+ * worker redirects the rows, all unacknowledged and later batches go to its substitutes.
+ */
 public final class ReplicaSender {
   /** Many writers may each have a message of this size waiting on a small worker. */
   static final int MESSAGE_BYTES = 128 << 10;
@@ -17,37 +27,69 @@ public final class ReplicaSender {
   /** One message is in flight, and the next grows by doubling. */
   static final int MESSAGE_COPY_COUNT = 3;
 
+  /** The writer that owns a sender. */
+  interface Owner {
+    /** Returns the writer's sender to {@code nodeId}. */
+    ReplicaSender openSender(String nodeId);
+
+    /** Returns whether {@code nodeId} has been declared failed, and the load can omit it. */
+    boolean tryAbandonWorker(String nodeId);
+  }
+
   private final Transport transport;
   private final String nodeId;
   private final IoAccount account;
-  private AppendRows nextRequest;
+  private final AppendRows request;
+  private final @Nullable Owner owner;
   private ByteOutput message = new ByteOutput();
+
   private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
+
+  private AtomicReference<byte[]> unacknowledgedPayload = new AtomicReference<>(Reply.NO_PAYLOAD);
+  private Map<Integer, String> substituteIds = Map.of();
   private @Nullable TrivetException failure;
   private volatile boolean hasSlot;
 
+  /** Creates a sender that follows no redirection. */
   public ReplicaSender(
       Transport transport, String nodeId, long loadId, long writerId, IoAccount account) {
+    this(transport, nodeId, new AppendRows(loadId, writerId), account, null);
+  }
+
+  ReplicaSender(
+      Transport transport,
+      String nodeId,
+      AppendRows request,
+      IoAccount account,
+      @Nullable Owner owner) {
     this.transport = transport;
     this.nodeId = nodeId;
+    this.request = request;
     this.account = account;
-    nextRequest = new AppendRows(loadId, writerId, 0);
+    this.owner = owner;
   }
 
   public @Nullable TrivetException getFailure() {
     return failure;
   }
 
-  public void addBatch(int bucket, BatchSummary summary, byte[] bytes) {
-    if (failure != null) {
-      return;
-    }
-    message.writeVarLong(bucket);
-    summary.write(message);
-    message.writeVarLong(bytes.length);
-    message.writeBytes(bytes, 0, bytes.length);
-    if (message.getSize() >= MESSAGE_BYTES) {
-      flush();
+  Optional<String> findSubstituteId(int bucket) {
+    return Optional.ofNullable(substituteIds.get(bucket));
+  }
+
+  /** Returns whether a batch is not yet sent or not yet acknowledged. */
+  boolean hasPendingRows() {
+    return failure == null && (message.getSize() > 0 || inFlight.state() != Future.State.SUCCESS);
+  }
+
+  public void addBatch(BatchEntry entry) {
+    if (failure == null) {
+      entry.write(message);
+      if (message.getSize() >= MESSAGE_BYTES) {
+        flush();
+      }
+    } else if (owner != null && substituteIds.containsKey(entry.bucket())) {
+      owner.openSender(substituteIds.get(entry.bucket())).addBatch(entry);
     }
   }
 
@@ -57,15 +99,21 @@ public final class ReplicaSender {
       return;
     }
     awaitReply();
+    if (failure == null && owner != null && owner.tryAbandonWorker(nodeId)) {
+      failure =
+          new TrivetException(SqlState.CONNECTION_FAILURE, "node " + nodeId + " is unreachable");
+    }
     if (failure == null) {
-      inFlight = sendRows(nextRequest, message.toByteArray());
-      nextRequest =
-          new AppendRows(nextRequest.loadId(), nextRequest.writerId(), nextRequest.sequence() + 1);
+      byte[] payload = message.toByteArray();
+      AtomicReference<byte[]> reference = new AtomicReference<>(payload);
+      unacknowledgedPayload = reference;
+      inFlight = sendRows(payload);
+      var _ = inFlight.thenRun(() -> reference.set(Reply.NO_PAYLOAD));
     }
     message = new ByteOutput();
   }
 
-  private CompletableFuture<Reply<Void>> sendRows(AppendRows request, byte[] payload) {
+  private CompletableFuture<Reply<Void>> sendRows(byte[] payload) {
     if (!AppendPermits.needsPermit(payload.length, hasSlot)) {
       return transport.call(nodeId, request, payload, account);
     }
@@ -76,7 +124,7 @@ public final class ReplicaSender {
         .thenComposeAsync(
             reply -> {
               if (reply.response() == AppendPermits.Grant.NONE) {
-                return sendRows(request, payload);
+                return sendRows(payload);
               }
               hasSlot = reply.response() == AppendPermits.Grant.PERMIT_AND_SLOT;
               return transport.call(nodeId, request, payload, account);
@@ -89,11 +137,36 @@ public final class ReplicaSender {
       return;
     }
     try {
-      PeerCalls.await(
-          inFlight, () -> transport.call(nodeId, nextRequest, Reply.NO_PAYLOAD, account));
+      PeerCalls.await(inFlight, () -> transport.call(nodeId, request, Reply.NO_PAYLOAD, account));
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
       failure = e;
+      if (e.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+        substituteIds = fetchSubstituteIds();
+      }
+      byte[] unsentPayload = message.toByteArray();
+      message = new ByteOutput();
+      redirectBatches(unacknowledgedPayload.getAndSet(Reply.NO_PAYLOAD));
+      redirectBatches(unsentPayload);
+    }
+  }
+
+  private Map<Integer, String> fetchSubstituteIds() {
+    GetSubstitutes question = new GetSubstitutes(request.loadId());
+    try {
+      return PeerCalls.await(
+              transport.call(nodeId, question), () -> transport.call(nodeId, question))
+          .nodeIdsByBucket();
+    } catch (TrivetException e) {
+      PeerCalls.checkNotCanceled(e);
+      return Map.of();
+    }
+  }
+
+  private void redirectBatches(byte[] payload) {
+    ByteInput input = new ByteInput(payload, 0);
+    while (!substituteIds.isEmpty() && input.getPosition() < payload.length) {
+      addBatch(BatchEntry.read(input));
     }
   }
 }

@@ -22,8 +22,8 @@ public final class StagedBatch {
 
   public final BatchSummary summary;
   final int length;
-  private final long writerId;
-  private final int sequence;
+  final long writerId;
+  final int sequence;
   private volatile byte @Nullable [] bytes;
   private volatile @Nullable Location location;
 

@@ -4,6 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.file.DiskSet;
+import dev.trivet.storage.write.StagedRowTransfer.Substitutes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class StagedLoad {
   private final StagedBatchReader reader;
   private final Map<Integer, StagedBucket> buckets = new HashMap<>();
   private volatile boolean isDiscarded;
+  private volatile Substitutes substitutes = Substitutes.NONE;
 
   /** Creates an empty load, which reports each change of its memory to {@code addMemoryBytes}. */
   StagedLoad(long loadId, DiskSet disks, IoAccount account, LongConsumer addMemoryBytes) {
@@ -30,6 +32,15 @@ public final class StagedLoad {
   static TrivetException createClosedError(long loadId) {
     return new TrivetException(
         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "load " + loadId + " was sealed or aborted");
+  }
+
+  /** Has the writers send their further rows to {@code newSubstitutes}. */
+  public void redirectRows(Substitutes newSubstitutes) {
+    substitutes = newSubstitutes;
+  }
+
+  Substitutes getSubstitutes() {
+    return substitutes;
   }
 
   /** Returns a bucket, which is empty at first. */

@@ -7,6 +7,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.storage.file.DiskSet;
 import dev.trivet.storage.file.StorageMemory;
+import dev.trivet.storage.write.StagedRowTransfer.Substitutes;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -50,8 +51,22 @@ public final class StagingArea {
         .forEach(disk -> DiskSet.runCleanup(() -> disk.deleteDirectory(StagedLoad.DIRECTORY)));
   }
 
-  /** Throws if the load was closed recently. */
-  public synchronized void checkNotClosed(long loadId) {
+  /** Throws if the load was closed recently, or if its rows are redirected. */
+  public synchronized void checkAcceptsRows(long loadId) {
+    checkNotClosed(loadId);
+    if (!getSubstitutes(loadId).nodeIdsByBucket().isEmpty()) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the worker is degraded, and redirects the rows of load " + loadId);
+    }
+  }
+
+  public synchronized Substitutes getSubstitutes(long loadId) {
+    StagedLoad load = loads.get(loadId);
+    return load == null ? Substitutes.NONE : load.getSubstitutes();
+  }
+
+  private void checkNotClosed(long loadId) {
     if (closedLoadIds.contains(loadId)) {
       throw StagedLoad.createClosedError(loadId);
     }
@@ -70,23 +85,24 @@ public final class StagingArea {
   public void appendRows(AppendRows request, byte[] payload) {
     ByteInput input = new ByteInput(payload, 0);
     while (input.getPosition() < payload.length) {
-      int bucket = input.readVarInt();
-      BatchSummary summary = BatchSummary.read(input);
-      int rowCount = summary.rowCount();
-      byte[] bytes = input.readBytes(input.readVarInt());
-      if (rowCount < 1
-          || rowCount > AppendRows.MAX_BATCH_ROW_COUNT
-          || new ByteInput(bytes, 0).readVarLong() != rowCount) {
-        throw new TrivetException(
-            SqlState.PROTOCOL_VIOLATION,
-            "a batch of load %d has the invalid row count %d"
-                .formatted(request.loadId(), rowCount));
-      }
-      addBatch(
-          openLoad(request.loadId()),
-          bucket,
-          new StagedBatch(request.writerId(), request.sequence(), summary, bytes));
+      checkAcceptsRows(request.loadId());
+      addEntry(request.loadId(), request.writerId(), BatchEntry.read(input));
     }
+  }
+
+  void addEntry(long loadId, long writerId, BatchEntry entry) {
+    int rowCount = entry.summary().rowCount();
+    if (rowCount < 1
+        || rowCount > AppendRows.MAX_BATCH_ROW_COUNT
+        || new ByteInput(entry.bytes(), 0).readVarLong() != rowCount) {
+      throw new TrivetException(
+          SqlState.PROTOCOL_VIOLATION,
+          "a batch of load %d has the invalid row count %d".formatted(loadId, rowCount));
+    }
+    addBatch(
+        openLoad(loadId),
+        entry.bucket(),
+        new StagedBatch(writerId, entry.sequence(), entry.summary(), entry.bytes()));
   }
 
   public void addBatch(StagedLoad load, int bucket, StagedBatch batch) {

@@ -251,12 +251,13 @@ class LoadTest {
 
   @Test
   void refusesABatchWhoseRowCountIsWrong() {
-    // Bucket 0, a summary of five rows without keys, and one byte, which states six rows.
-    byte[] payload = {0, 5, 1, 0, 1, 6};
+    // Bucket 0, sequence 0, a summary of five rows without keys, and one byte, which states six
+    // rows.
+    byte[] payload = {0, 0, 5, 1, 0, 1, 6};
     assertThatThrownBy(
             () ->
                 Futures.await(
-                    cluster.client.call("a", new AppendRows(1, 1, 0), payload, new IoAccount())))
+                    cluster.client.call("a", new AppendRows(1, 1), payload, new IoAccount())))
         .hasMessage("a batch of load 1 has the invalid row count 5");
   }
 

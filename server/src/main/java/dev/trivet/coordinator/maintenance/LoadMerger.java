@@ -193,7 +193,9 @@ record LoadMerger(
                   source.tableName(),
                   HiddenColumn.extendLayout(layout, HiddenColumn.STORED_COUNT)),
               loadId,
-              LoadReplicas.chooseNodes(membership, placement, source.tableName()));
+              placement,
+              LoadReplicas.chooseNodes(
+                  membership, placement, source.tableName(), membership.getDegradedIds()));
       replicas.compactRows(
           source,
           membership.getUpWorkers().stream()

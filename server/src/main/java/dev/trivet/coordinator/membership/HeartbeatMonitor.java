@@ -174,8 +174,17 @@ final class HeartbeatMonitor implements Membership {
 
   @Override
   public synchronized Set<String> getDegradedIds() {
+    return selectUpIds(entry -> !entry.degradedResources.isEmpty());
+  }
+
+  @Override
+  public synchronized Set<String> getAvoidedIds() {
+    return selectUpIds(entry -> !entry.degradedResources.isEmpty() || !entry.isWritable);
+  }
+
+  private Set<String> selectUpIds(Predicate<WorkerEntry> condition) {
     return workers.values().stream()
-        .filter(entry -> !entry.degradedResources.isEmpty() && entry.getState(tick).isUp())
+        .filter(entry -> condition.test(entry) && entry.getState(tick).isUp())
         .map(WorkerEntry::getNodeId)
         .collect(Collectors.toSet());
   }

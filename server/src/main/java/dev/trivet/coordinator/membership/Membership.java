@@ -73,6 +73,14 @@ public interface Membership {
     return Set.of();
   }
 
+  /**
+   * Returns the workers that new rows should avoid: the degraded ones, and those without a writable
+   * disk.
+   */
+  default Set<String> getAvoidedIds() {
+    return getDegradedIds();
+  }
+
   /** Calls {@code listener}, which must not block, whenever a resource of a worker is degraded. */
   default Subscription addDegradationListener(Consumer<WorkerStatus> listener) {
     return () -> {};

@@ -37,6 +37,7 @@ final class WorkerEntry {
   long suspectTickCount;
   long absenceId;
   boolean caughtUp;
+  boolean isWritable = true;
   @Nullable NodeRates rates;
 
   /** Passes to the next incarnation. */
@@ -79,6 +80,7 @@ final class WorkerEntry {
     if (heartbeat.sequence() > sequence) {
       sequence = heartbeat.sequence();
       clusterId = heartbeat.clusterId();
+      isWritable = heartbeat.isWritable();
       long echoedAbsenceId = heartbeat.lastReply() == null ? 0 : heartbeat.lastReply().absenceId();
       caughtUp = heartbeat.caughtUp() && echoedAbsenceId == absenceId;
       rates = heartbeat.rates() == null ? rates : heartbeat.rates();

@@ -91,6 +91,11 @@ public final class QueryRunner {
                 .ifPresent(range -> range.acceptReport(report)));
   }
 
+  /** See {@link StallDetector#isStalled}. */
+  public boolean isStalled(String nodeId) {
+    return stalls.isStalled(nodeId);
+  }
+
   /** Returns the plan that {@link #run} would use now. */
   public OptimizedPlan explain(QueryRequest request) {
     return isLocal(request)

@@ -7,12 +7,16 @@ import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
+import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.write.LoadTarget;
 import dev.trivet.storage.write.WriteSummary;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,28 +31,72 @@ public final class Load {
   private final FailureDiagnoser diagnoser;
   private final LastReplicaMaps lastMaps;
   private final LoadRecord record;
-  private final LoadReplicas replicas;
+  private final Placement placement;
+  private LoadReplicas replicas;
   private @Nullable StoredLoad storedLoad;
 
   Load(Transactions transactions, LoadDefinition definition, Placement placement) {
     Table table = definition.table();
     this.transactions = transactions;
     this.definition = definition;
+    this.placement = placement;
     catalog = transactions.getCatalog();
     lastMaps = transactions.getLastReplicaMaps();
     diagnoser = transactions.getDiagnoser();
     List<List<String>> nodeIds =
         diagnoser.callWithConfirmedView(
-            () -> LoadReplicas.chooseNodes(transactions.getMembership(), placement, table.name()));
+            () -> chooseNodes(transactions.getMembership().getAvoidedIds()));
     record = transactions.registerLoad(table, definition.label(), false, definition.isDeletion());
-    replicas =
+    replicas = createReplicas(nodeIds);
+  }
+
+  /**
+   * Replaces the replicas that have failed or stalled since the load began, so that no writer waits
+   * for them. Requires that no row has been sent. Returns whether {@link #getTarget} has changed.
+   */
+  public boolean replaceFailedReplicas(Predicate<String> isStalled) {
+    Membership membership = transactions.getMembership();
+    Predicate<String> isUsable = nodeId -> membership.isUp(nodeId) && !isStalled.test(nodeId);
+    if (getTarget().replicaMap().nodeIds().stream().allMatch(isUsable)) {
+      return false;
+    }
+    Set<String> avoidedIds = new HashSet<>(membership.getAvoidedIds());
+    placement.getNodeIds().stream().filter(isStalled).forEach(avoidedIds::add);
+    List<List<String>> nodeIds;
+    try {
+      nodeIds = chooseNodes(avoidedIds);
+    } catch (TrivetException _) {
+      // Too few workers are up. They may return before the seal, which otherwise names them.
+      return false;
+    }
+    if (!replicas.getDegradedReplicas().tryClose()) {
+      return false;
+    }
+    replicas = createReplicas(nodeIds);
+    return true;
+  }
+
+  /** See {@link DegradedReplicas#tryAbandonFailedWorker}. */
+  public boolean tryAbandonFailedWorker(String nodeId) {
+    return replicas.getDegradedReplicas().tryAbandonFailedWorker(nodeId);
+  }
+
+  private List<List<String>> chooseNodes(Set<String> avoidedIds) {
+    return LoadReplicas.chooseNodes(
+        transactions.getMembership(), placement, definition.table().name(), avoidedIds);
+  }
+
+  private LoadReplicas createReplicas(List<List<String>> nodeIds) {
+    LoadReplicas created =
         new LoadReplicas(
             transactions.getTransport(),
             transactions.getMembership(),
-            table,
+            definition.table(),
             record.loadId(),
+            placement,
             nodeIds);
-    transactions.trackReplicas(record.loadId(), replicas);
+    transactions.trackReplicas(record.loadId(), created);
+    return created;
   }
 
   public LoadTarget getTarget() {

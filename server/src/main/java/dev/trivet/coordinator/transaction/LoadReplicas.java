@@ -80,6 +80,9 @@ public final class LoadReplicas {
   /** The incarnations that get no copy, because they have failed a seal or a copy. */
   private final Map<String, Long> failedIncarnations = new HashMap<>();
 
+  /** The seals of degraded workers for which the load has not waited. They continue to run. */
+  private final Map<String, Request<SealedSections>> abandonedSeals = new HashMap<>();
+
   private volatile OpenLoad openLoad;
 
   /** Creates a load that is written to {@code nodeIds.get(bucket)}. */
@@ -88,21 +91,23 @@ public final class LoadReplicas {
       Membership membership,
       Table table,
       long loadId,
+      Placement placement,
       List<List<String>> nodeIds) {
     this.transport = transport;
     this.membership = membership;
     replicas = new ArrayList<>(nodeIds);
     replicaMap = ReplicaMaps.createMap(replicas);
     target = new LoadTarget(loadId, table.id(), table.name(), table.layout(), replicaMap);
-    degradedReplicas = new DegradedReplicas(transport, membership, target);
+    degradedReplicas = new DegradedReplicas(transport, membership, placement, target);
     openLoad = new OpenLoad(getStoredLoad(), replicaMap, false);
   }
 
   /**
-   * Returns the placement's replicas, with a substitute for each worker that is down or degraded.
+   * Returns the placement's replicas, with a substitute for each worker that is down, and if
+   * possible for each of {@code avoidedIds}.
    */
   public static List<List<String>> chooseNodes(
-      Membership membership, Placement placement, String tableName) {
+      Membership membership, Placement placement, String tableName, Set<String> avoidedIds) {
     Set<String> excluded = getUnusableNodes(placement, getIncarnations(membership));
     if (placement.nodes().size() - excluded.size() < placement.getReplicaCount()) {
       throw new TrivetException(
@@ -110,12 +115,11 @@ public final class LoadReplicas {
           "a load into \"%s\" needs %d workers, but these are down: %s"
               .formatted(tableName, placement.getReplicaCount(), String.join(", ", excluded)));
     }
-    Set<String> degradedIds = membership.getDegradedIds();
     return IntStream.range(0, placement.getBucketCount())
         .mapToObj(
             bucket ->
                 placement.chooseReplicas(
-                    bucket, placement.getReplicas(bucket), excluded, degradedIds))
+                    bucket, placement.getReplicas(bucket), excluded, avoidedIds))
         .toList();
   }
 
@@ -125,7 +129,11 @@ public final class LoadReplicas {
 
   /** See {@link DegradedReplicas#stopStaging}. Any thread may call this. */
   void stopStaging(WorkerStatus degraded) {
-    degradedReplicas.stopStaging(degraded);
+    degradedReplicas.stopStaging(degraded.getNodeId());
+  }
+
+  DegradedReplicas getDegradedReplicas() {
+    return degradedReplicas;
   }
 
   /** Returns the load as of the last {@link #restoreCopies}. Any thread may call this. */
@@ -174,15 +182,21 @@ public final class LoadReplicas {
         .forEach(
             (nodeId, message) ->
                 failures.put(nodeId, new TrivetException(SqlState.CONNECTION_FAILURE, message)));
-    writeSections(
-        summary.getBuckets(),
-        buckets ->
-            new SealLoad(
-                target.loadId(),
-                target.layout(),
-                replicas.size(),
-                buckets,
-                Arrays.stream(buckets).mapToLong(bucket -> rowCounts[bucket]).toArray()));
+    degradedReplicas.completeSubstitutes(summary, replicas);
+    Map<String, Request<SealedSections>> seals =
+        writeSections(
+            summary.getBuckets(),
+            buckets ->
+                new SealLoad(
+                    target.loadId(),
+                    target.layout(),
+                    replicas.size(),
+                    buckets,
+                    Arrays.stream(buckets).mapToLong(bucket -> rowCounts[bucket]).toArray()));
+    abandonedSeals.putAll(seals);
+    abandonedSeals.keySet().retainAll(failures.keySet());
+    abandonedSeals.keySet().retainAll(membership.getDegradedIds());
+    degradedReplicas.discardUnsealedRows(abandonedSeals.keySet());
     for (int column = 0; column < domains.size(); column++) {
       if (domains.get(column).domain().nullable()) {
         target.checkNullable(column);
@@ -278,6 +292,7 @@ public final class LoadReplicas {
           }
         });
     for (int round = 0; ; round++) {
+      awaitNeededSeals();
       Map<String, Long> incarnations = getIncarnations(membership);
       Set<String> excluded = getUnusableNodes(placement, incarnations);
       // A worker that failed and has restarted since is a usable target again.
@@ -286,10 +301,11 @@ public final class LoadReplicas {
               nodeId -> Objects.equals(incarnations.get(nodeId), failedIncarnations.get(nodeId)))
           .forEach(excluded::add);
       Set<String> degradedIds = membership.getDegradedIds();
+      Set<String> avoidedIds = membership.getAvoidedIds();
       Map<String, CopySections> requests = new HashMap<>();
       for (int bucket : holders.keySet()) {
         for (String nodeId :
-            chooseCopyTargets(bucket, placement, incarnations, excluded, degradedIds)) {
+            chooseCopyTargets(bucket, placement, incarnations, excluded, avoidedIds)) {
           if (round == MAX_COPY_ROUNDS) {
             throw createShortageError(bucket, placement);
           }
@@ -312,13 +328,25 @@ public final class LoadReplicas {
     }
   }
 
+  /** Waits for the abandoned seals after all, if a section has lost its other holder. */
+  private void awaitNeededSeals() {
+    if (abandonedSeals.isEmpty()) {
+      return;
+    }
+    Map<String, Long> incarnations = getIncarnations(membership);
+    if (holders.keySet().stream().anyMatch(bucket -> getSources(bucket, incarnations).isEmpty())) {
+      callWorkers(abandonedSeals, incarnations, (_, _) -> false);
+      abandonedSeals.clear();
+    }
+  }
+
   /** Updates the bucket's replicas, and returns those that have not confirmed its section. */
   private List<String> chooseCopyTargets(
       int bucket,
       Placement placement,
       Map<String, Long> incarnations,
       Set<String> excluded,
-      Set<String> degradedIds) {
+      Set<String> avoidedIds) {
     Map<String, Long> bucketHolders = holders.getOrDefault(bucket, Map.of());
     List<String> preferred =
         Stream.concat(replicas.get(bucket).stream(), placement.getReplicas(bucket).stream())
@@ -327,7 +355,7 @@ public final class LoadReplicas {
         nodeId -> !Objects.equals(bucketHolders.get(nodeId), incarnations.get(nodeId));
     List<String> chosen =
         placement.chooseReplicas(
-            bucket, preferred, excluded, degradedIds.stream().filter(lacksSection).toList());
+            bucket, preferred, excluded, avoidedIds.stream().filter(lacksSection).toList());
     if (chosen.size() < placement.getReplicaCount() || getSources(bucket, incarnations).isEmpty()) {
       throw createShortageError(bucket, placement);
     }
@@ -342,8 +370,9 @@ public final class LoadReplicas {
         .toList();
   }
 
-  private void writeSections(BucketSet buckets, Function<int[], Request<SealedSections>> factory) {
-    degradedReplicas.beginSeal();
+  /** Returns the requests that it has sent, by worker. */
+  private Map<String, Request<SealedSections>> writeSections(
+      BucketSet buckets, Function<int[], Request<SealedSections>> factory) {
     Map<String, IntStream.Builder> bucketsByNode = new HashMap<>();
     for (int bucket : buckets.stream().toArray()) {
       holders.put(bucket, new TreeMap<>());
@@ -359,7 +388,12 @@ public final class LoadReplicas {
     callWorkers(
         requests,
         getIncarnations(membership),
-        (nodeId, sealedIds) -> degradedReplicas.isReplaceable(nodeId, sealedIds, buckets.stream()));
+        (nodeId, sealedIds) ->
+            buckets.stream()
+                .mapToObj(replicas::get)
+                .filter(nodeIds -> nodeIds.contains(nodeId))
+                .allMatch(nodeIds -> nodeIds.stream().anyMatch(sealedIds::contains)));
+    return requests;
   }
 
   /** The incarnations predate the calls, so a restart in between can only cause another check. */

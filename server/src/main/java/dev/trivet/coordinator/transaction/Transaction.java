@@ -312,11 +312,17 @@ public final class Transaction implements AutoCloseable {
     return change;
   }
 
-  /** Begins a load like {@code load}, which is not finished, and then aborts that. */
+  /**
+   * Begins a load like {@code load}, which is not finished, and then aborts that. It checks no row
+   * changes: that may run a query, which would wait for the admission slot that the caller holds.
+   */
   public Load restartLoad(Load load) {
-    Load next = startLoad(load.getDefinition());
-    abortLoad(load);
-    return next;
+    checkOpen();
+    try (CatalogSnapshot snapshot = transactions.openStatementSnapshot(firstSnapshot)) {
+      Load next = startLoad(load.getDefinition(), snapshot);
+      abortLoad(load);
+      return next;
+    }
   }
 
   Load startLoad(LoadDefinition definition) {

@@ -65,8 +65,8 @@ public final class Transactions {
   }
 
   /**
-   * A load that gives up a replica fails with the other one. So it keeps a degraded worker for as
-   * long as a silent one, which covers short loads and verdicts that end soon.
+   * A bucket of a load can replace a replica only once. So it keeps a degraded worker for as long
+   * as a silent one, which covers verdicts that end soon.
    */
   private void scheduleStopOfStaging(WorkerStatus worker, long delayNanos) {
     Runnable stopStaging =

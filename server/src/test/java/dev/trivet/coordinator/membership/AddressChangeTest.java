@@ -67,7 +67,7 @@ class AddressChangeTest {
             false);
     HeartbeatReply reply = null;
     for (int sequence = 1, replyCount = 0; replyCount < 2; sequence++) {
-      Heartbeat heartbeat = new Heartbeat(description, 0, sequence, null, true, false, reply);
+      Heartbeat heartbeat = new Heartbeat(description, 0, sequence, null, true, true, false, reply);
       try {
         reply = Futures.await(worker.call("coordinator", heartbeat));
         replyCount++;

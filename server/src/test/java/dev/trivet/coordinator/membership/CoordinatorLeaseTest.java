@@ -198,7 +198,8 @@ class CoordinatorLeaseTest {
       lastReplies.put(
           nodeId,
           monitor.acceptHeartbeat(
-              new Heartbeat(worker, 0, ++sequence, null, true, true, lastReplies.get(nodeId))));
+              new Heartbeat(
+                  worker, 0, ++sequence, null, true, true, true, lastReplies.get(nodeId))));
     }
   }
 

@@ -86,7 +86,7 @@ class HeartbeatMonitorTest {
     for (int tick = 0; tick < Heartbeat.IDLE_INTERVAL_COUNT; tick++) {
       monitor.advanceTick();
     }
-    monitor.acceptHeartbeat(new Heartbeat(WORKER, 0, ++sequence, null, true, true, reply));
+    monitor.acceptHeartbeat(new Heartbeat(WORKER, 0, ++sequence, null, true, true, true, reply));
     // A busy worker's next heartbeat is due when its echo is 2 ticks old.
     for (int tick = 0; tick < Heartbeat.IDLE_INTERVAL_COUNT + TIMEOUT_TICKS - 2; tick++) {
       monitor.advanceTick();
@@ -156,7 +156,7 @@ class HeartbeatMonitorTest {
 
   private HeartbeatReply sendHeartbeat(WorkerDescription worker, HeartbeatReply lastReply) {
     return monitor.acceptHeartbeat(
-        new Heartbeat(worker, 0, ++sequence, null, true, false, lastReply));
+        new Heartbeat(worker, 0, ++sequence, null, true, true, false, lastReply));
   }
 
   private NodeState getState() {

@@ -1,0 +1,243 @@
+package dev.trivet.cluster;
+
+import static dev.trivet.cluster.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.LongVector;
+import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.io.Futures;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFault;
+import dev.trivet.node.NodeMessages.GetWorkerUsage;
+import dev.trivet.node.QueryMessages.LoadOutput;
+import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.table.ReplicaMap;
+import dev.trivet.storage.table.StorageMessages.CopySections;
+import dev.trivet.storage.table.StorageMessages.SectionSource;
+import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.write.LoadWriter;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A worker's failure fails and stalls no write, and no query delays a copy. */
+class WriteAvailabilityTest extends LoadFixture {
+  private static final String VICTIM = "worker-1";
+  private static final String CREATE_SOURCE =
+      "CREATE TABLE source AS SELECT i AS id, md5(i::text) AS code FROM generate_series(1, 100000) i";
+
+  /** Bug 2220. The statement timeout only ends a failing run. */
+  @Test
+  void restartedWriteNeedsNoSecondAdmission() throws Exception {
+    startCluster(1, 3);
+    try (SqlClient administrator = new SqlClient(cluster.connect())) {
+      administrator.execute(CREATE_SOURCE);
+      administrator.execute(
+          """
+          CREATE TABLE archive (id bigint, code text);
+          CREATE TABLE jobs AS SELECT id FROM generate_series(1, 1000) id;
+          CREATE USER writer PASSWORD 'secret';
+          GRANT ALL ON source, archive, jobs TO writer;
+          ALTER ROLE writer SET trivet.max_running_queries = 1""");
+      try (SqlClient writer =
+          new SqlClient(
+              DriverManager.getConnection(cluster.getJdbcUrl() + "&user=writer&password=secret"))) {
+        writer.execute("SET statement_timeout = '80s'");
+        writer.execute("BEGIN; DELETE FROM jobs WHERE id = 1");
+        CompletableFuture<Void> writeStart = new CompletableFuture<>();
+        CompletableFuture<Void> kill = new CompletableFuture<>();
+        interceptRequests(
+            request -> {
+              if (request instanceof LoadOutput) {
+                writeStart.complete(null);
+                Futures.await(kill.copy());
+              }
+            });
+        FutureTask<List<String>> insert =
+            new FutureTask<>(
+                () -> {
+                  writer.execute("INSERT INTO archive TABLE source");
+                  return writer.selectRows("SELECT count(*) FROM archive");
+                });
+        Thread.startVirtualThread(insert);
+        waitUntil("the workers write", () -> writeStart.isDone() || insert.isDone());
+        administrator.execute("DELETE FROM jobs WHERE id = 2");
+        cluster.killNode(VICTIM);
+        kill.complete(null);
+        assertThat(insert.get()).containsExactly("100000");
+        writer.execute("COMMIT");
+      }
+      administrator.assertRows(
+          "SELECT (SELECT count(*) FROM archive), count(*) FROM jobs", "100000|998");
+    }
+  }
+
+  /** Bug 2210. Both loads of the UPDATE begin before the worker falls silent. */
+  @Test
+  void restartedUpdateSendsNoRowsToASilentWorker() throws SQLException {
+    startCluster(1, 4);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(CREATE_SOURCE);
+      AtomicBoolean isCutOff = new AtomicBoolean();
+      List<String> targetIds = new CopyOnWriteArrayList<>();
+      interceptRequests(
+          request -> {
+            if (request instanceof RunFragment && !isCutOff.getAndSet(true)) {
+              cluster.partitionNodes(Set.of(VICTIM));
+            } else if (request instanceof LoadOutput output) {
+              targetIds.addAll(output.target().replicaMap().nodeIds());
+            }
+          });
+      client.execute("UPDATE source SET id = id + 1");
+      assertThat(targetIds).isNotEmpty().doesNotContain(VICTIM);
+      client.assertRows("SELECT count(*), sum(id) FROM source", "100000|5000150000");
+    }
+  }
+
+  /** Bug 2210. A message to the worker would fail with a timeout. */
+  @Test
+  void runningWriterOmitsAFailedWorker() {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      Load load = transaction.beginLoad(tableId, null);
+      LoadWriter writer =
+          new LoadWriter(cluster.getNode(COORDINATOR).getTransport(), load.getTarget(), 1 << 20);
+      writer.setFailureCheck(load::tryAbandonFailedWorker);
+      writer.accept(new Batch(ROWS_PER_LOAD, new LongVector(getRows(0), null)));
+      cluster.partitionNodes(Set.of(VICTIM));
+      waitUntil("the worker has failed", () -> !getMembership().isUp(VICTIM));
+      writer.finish();
+      assertThat(writer.getSummary().failedNodes())
+          .isEqualTo(Map.of(VICTIM, "node worker-1 is unreachable"));
+      load.finish(writer.getSummary());
+      transaction.commit();
+    }
+    assertLoads(0);
+  }
+
+  /** Bug 2443. The two workers are both homes of some buckets. */
+  @Test
+  void writesAvoidTwoFullWorkers() throws SQLException {
+    startCluster(1, 4);
+    Set<String> fullIds;
+    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
+      fullIds = Set.copyOf(snapshot.getPlacement().getReplicas(0));
+    }
+    List<Disk> disks =
+        fullIds.stream().flatMap(id -> cluster.getNode(id).getDisks().stream()).toList();
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(CREATE_SOURCE);
+      for (Disk disk : disks) {
+        disk.setMaxFreeBytes(0);
+        disk.setFault(DiskFault.FULL);
+      }
+      waitUntil(
+          "the full workers are known", () -> getMembership().getAvoidedIds().equals(fullIds));
+      client.execute("INSERT INTO source SELECT id, '' FROM generate_series(1, 1000) id");
+      client.execute("UPDATE source SET id = 1");
+      client.assertRows("SELECT count(*), sum(id) FROM source", "101000|101000");
+    }
+  }
+
+  /** Bug 2212. The query's windows cannot spill, and need the same memory after a restart. */
+  @Test
+  void copyCompletesBesideAQueryThatFillsItsTarget() throws Exception {
+    InProcessOptions options = InProcessOptions.ofWorkers(3);
+    cluster = InProcessCluster.start(directory, options);
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(CREATE_SOURCE);
+      String sql =
+          """
+          SELECT count(*) FROM (
+            SELECT approx_count_distinct(id) OVER recent + approx_count_distinct(id + 1) OVER recent
+              + approx_count_distinct(id + 2) OVER recent AS estimate
+            FROM source WINDOW recent AS (ORDER BY id ROWS 800 PRECEDING)) windows
+          WHERE md5(repeat(estimate::text, 500000)) = ''""";
+      CompletableFuture<Void> query =
+          CompletableFuture.runAsync(
+              () -> SqlClient.assertFailure(() -> statement.execute(sql), "57014", "user request"),
+              Thread::startVirtualThread);
+      try {
+        long fullBytes = (long) (0.85 * options.memoryBytes());
+        waitUntil(
+            "the query fills a worker",
+            () -> query.isDone() || findWorkerAbove(fullBytes).isPresent());
+        String targetId = findWorkerAbove(fullBytes).orElseThrow();
+        CopySections copy = createCopyRequest(targetId);
+        assertThat(
+                Futures.await(
+                        cluster.getNode(COORDINATOR).getTransport().call(targetId, copy),
+                        Duration.ofSeconds(80))
+                    .sections())
+            .isNotEmpty()
+            .hasSameSizeAs(copy.sections());
+      } finally {
+        statement.cancel();
+      }
+      query.get();
+    }
+  }
+
+  /** Returns a request for the sections of the only load that {@code targetId} lacks. */
+  private CopySections createCopyRequest(String targetId) {
+    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
+      StoredLoad load =
+          snapshot.getTables().stream()
+              .filter(table -> table.name().equals("source"))
+              .findFirst()
+              .orElseThrow()
+              .loads()
+              .getFirst();
+      ReplicaMap map = snapshot.getState().getReplicaMap(load);
+      return new CopySections(
+          load.loadId(),
+          load.buckets().stream()
+              .filter(bucket -> !map.getReplicas(bucket).contains(targetId))
+              .mapToObj(bucket -> new SectionSource(bucket, map.getReplicas(bucket)))
+              .toList());
+    }
+  }
+
+  private Optional<String> findWorkerAbove(long reservedBytes) {
+    return cluster.getWorkerIds().stream()
+        .filter(
+            nodeId ->
+                Futures.await(
+                            cluster
+                                .getNode(COORDINATOR)
+                                .getTransport()
+                                .call(nodeId, new GetWorkerUsage()))
+                        .reservedBytes()
+                    > reservedBytes)
+        .findFirst();
+  }
+
+  private void interceptRequests(Consumer<Object> interceptor) {
+    cluster
+        .getWorkerIds()
+        .forEach(
+            nodeId -> cluster.getNode(nodeId).getTransport().setRequestInterceptor(interceptor));
+  }
+
+  private Membership getMembership() {
+    return cluster.getCoordinator(COORDINATOR).getMembership();
+  }
+}
