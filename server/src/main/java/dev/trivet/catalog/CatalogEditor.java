@@ -163,7 +163,6 @@ final class CatalogEditor {
     ColumnEdits.removeDanglingKeys(tables, initialState.tables());
     Retention newRetention = retention.buildRetention();
     replicaMaps.keySet().removeIf(mapId -> !usesReplicaMap(mapId, newRetention));
-    int firstKept = Math.max(0, loadHistory.size() - MAX_HISTORY_LENGTH);
     return new CatalogState(
         version,
         history,
@@ -175,13 +174,21 @@ final class CatalogEditor {
         objects.database(),
         Map.copyOf(replicaMaps),
         Map.copyOf(runningLoads),
-        List.copyOf(loadHistory.subList(firstKept, loadHistory.size())),
+        trimLoadHistory(),
         finishMap(labels),
         null,
         lacksSingleRecord,
         buildRemovalState(),
         disksByNode,
         newRetention);
+  }
+
+  /** The writer of an internal table needs its last commit, however many loads have followed. */
+  private List<LoadRecord> trimLoadHistory() {
+    loadHistory
+        .subList(0, Math.max(0, loadHistory.size() - MAX_HISTORY_LENGTH))
+        .removeIf(load -> !isInternal(load.tableId()));
+    return List.copyOf(loadHistory);
   }
 
   /** Each statement of a transaction applies its changes again, and needs no sizes. */

@@ -149,7 +149,10 @@ public final class Coordinator implements AutoCloseable {
             new InetSocketAddress(config.listenHost(), options.webPort()), sessions, tlsContext));
     node.addService(
         new HistoryService(
-            sessions.getServices(), sessions.getQueryHistory(), options.historyInterval()));
+            sessions.getServices(),
+            sessions.getQueryHistory(),
+            options.historyInterval(),
+            node.getDisks().getFirst()));
     node.setDrainAction(
         () -> {
           sessions.drainSessions();

@@ -21,7 +21,8 @@ record HistoryEntry(
     @Nullable String tag,
     @Nullable SqlState sqlState,
     @Nullable CompletableFuture<QueryMeasurements> measurements,
-    boolean keepsPlan) {
+    boolean keepsPlan,
+    HistorySeries series) {
   private static final int BASE_BYTES = 500;
 
   /** Who sent a statement. {@code roleName} is that of {@code current_user} at its start. */
@@ -30,6 +31,22 @@ record HistoryEntry(
       @Nullable String roleName,
       String applicationName,
       @Nullable String clientAddress) {}
+
+  /** The form of an entry in the {@link HistoryJournal}. */
+  record Stored(QueryStatus status, Origin origin, @Nullable String tag) {
+    HistoryEntry toEntry() {
+      return new HistoryEntry(status, origin, tag, null, null, false, HistorySeries.AUDIT);
+    }
+  }
+
+  Stored toStored() {
+    return new Stored(status, origin, tag);
+  }
+
+  /** Returns whether this is DDL or a grant that has succeeded. */
+  boolean needsJournal() {
+    return series == HistorySeries.AUDIT && sqlState == null;
+  }
 
   /** Returns about the most heap that this entry takes. It never changes. */
   long estimateBytes() {

@@ -1,6 +1,7 @@
 package dev.trivet.session.monitoring;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
 import dev.trivet.node.NodeAddress;
@@ -22,6 +23,7 @@ public final class HistoryService implements AutoCloseable {
   public record FlushHistory() implements Request<Boolean> {}
 
   private final HistoryBuffer buffer;
+  private final HistoryJournal journal;
   private final HistoryWriter writer;
   private final Duration interval;
   private final PeriodicTask task =
@@ -33,11 +35,18 @@ public final class HistoryService implements AutoCloseable {
   private long intervalNumber;
   private boolean hasFailed;
 
-  /** With an {@code interval} of zero, only a request or a filling buffer causes a write. */
-  public HistoryService(Services services, QueryHistory history, Duration interval) {
+  /**
+   * With an {@code interval} of zero, only a request or a filling buffer causes a write, and {@code
+   * disk} gets no entries.
+   */
+  public HistoryService(Services services, QueryHistory history, Duration interval, Disk disk) {
     this.interval = interval;
     buffer = history.getBuffer();
-    writer = new HistoryWriter(services, buffer);
+    journal = new HistoryJournal(disk);
+    if (!interval.isZero()) {
+      history.setJournal(journal);
+    }
+    writer = new HistoryWriter(services, buffer, journal);
     intervalNumber = getIntervalNumber();
     services.transport().register(FlushHistory.class, _ -> awaitWrite());
     task.start();
@@ -53,6 +62,7 @@ public final class HistoryService implements AutoCloseable {
   @Override
   public void close() {
     task.close();
+    journal.close();
   }
 
   private boolean awaitWrite() {

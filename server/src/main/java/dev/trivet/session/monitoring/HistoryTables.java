@@ -22,8 +22,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The internal tables of {@code system.query_history}, oldest first. Only the last with this
- * release's columns takes rows, so old rows are removed by a drop, which reads and writes no file.
+ * The internal tables of {@code system.query_history}, oldest first. In each {@link HistorySeries}
+ * only the last with this release's columns takes rows, so old rows are removed by a drop, which
+ * reads and writes no file.
  *
  * @param nowMicros the time at which the retention ends
  */
@@ -76,37 +77,57 @@ record HistoryTables(List<Table> tables, HistorySettings settings, long nowMicro
   }
 
   /** Returns the table for the next batch, or nothing if that needs a new one. */
-  Optional<Table> findOpenTable() {
-    return tables.reversed().stream()
+  Optional<Table> findOpenTable(HistorySeries series) {
+    return listTables(series).reversed().stream()
         .filter(table -> table.layout().equals(createLayout()))
         .findFirst()
         .filter(table -> !isFull(table));
   }
 
   /** Coordinators that need a new table at the same time choose the same name, so one succeeds. */
-  String getNextName() {
-    return NAME_PREFIX + (tables.isEmpty() ? 1 : getNumber(tables.getLast()) + 1);
+  String getNextName(HistorySeries series) {
+    List<Table> members = listTables(series);
+    return series.formatTableName(members.isEmpty() ? 1 : getNumber(members.getLast()) + 1);
   }
 
-  /** Returns the tables whose rows are all too old, and the oldest ones beyond the size limit. */
+  /**
+   * Returns the tables whose rows are all too old, and the oldest ones beyond the size limit. That
+   * spares the newest table of each series.
+   */
   List<Table> findExpiredTables() {
     List<Table> expired = new ArrayList<>();
-    long newerBytes = 0;
-    for (Table table : tables.reversed()) {
-      if (settings.retention().isZero()
-          || (newerBytes > 0 && newerBytes + table.getStoredBytes() > settings.maxBytes())
-          || (table.getRowCount() > 0
-              && getEndTimes(table).maximum() <= nowMicros - getRetentionMicros())) {
-        expired.add(table);
+    long keptBytes = 0;
+    for (HistorySeries series : HistorySeries.values()) {
+      boolean hasNewerRows = false;
+      boolean isOverLimit = false;
+      for (Table table : listTables(series).reversed()) {
+        long bytes = series == HistorySeries.AUDIT ? 0 : table.getStoredBytes();
+        isOverLimit |= hasNewerRows && keptBytes + bytes > settings.maxBytes();
+        if (isOverLimit || isTooOld(table)) {
+          expired.add(table);
+        } else {
+          keptBytes += bytes;
+        }
+        hasNewerRows |= bytes > 0;
       }
-      newerBytes += table.getStoredBytes();
     }
     return expired;
   }
 
+  private List<Table> listTables(HistorySeries series) {
+    return tables.stream().filter(table -> series.containsTable(table.name())).toList();
+  }
+
+  private boolean isTooOld(Table table) {
+    return settings.retention().isZero()
+        || (table.getRowCount() > 0
+            && getEndTimes(table).maximum() <= nowMicros - getRetentionMicros());
+  }
+
   private boolean isFull(Table table) {
     return table.getRowCount() > 0
-        && (table.getStoredBytes() >= settings.maxBytes() / FULL_TABLE_COUNT
+        && ((table.getStoredBytes() >= settings.maxBytes() / FULL_TABLE_COUNT
+                && !HistorySeries.AUDIT.containsTable(table.name()))
             || getEndTimes(table).minimum() <= nowMicros - getRetentionMicros() / FULL_TABLE_COUNT);
   }
 
@@ -119,6 +140,6 @@ record HistoryTables(List<Table> tables, HistorySettings settings, long nowMicro
   }
 
   private static long getNumber(Table table) {
-    return Long.parseLong(table.name().substring(NAME_PREFIX.length()));
+    return Long.parseLong(table.name().substring(table.name().lastIndexOf('_') + 1));
   }
 }

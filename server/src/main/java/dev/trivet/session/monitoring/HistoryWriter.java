@@ -25,9 +25,13 @@ import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,49 +41,58 @@ final class HistoryWriter {
   private static final long MIN_FREE_BYTES = 64 << 20;
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A load of the buffer's oldest {@code entryCount} entries. */
-  private record WrittenBatch(long loadId, int entryCount) {}
+  /** A commit of the buffer's oldest {@code entries}, which has the load {@code loadId}. */
+  private record WrittenBatch(long loadId, List<HistoryEntry> entries) {}
 
   private final Services services;
   private final HistoryBuffer buffer;
+  private final HistoryJournal journal;
 
   /** Set from the start of a commit until its outcome is known. */
   private @Nullable WrittenBatch unresolvedBatch;
 
-  HistoryWriter(Services services, HistoryBuffer buffer) {
+  HistoryWriter(Services services, HistoryBuffer buffer, HistoryJournal journal) {
     this.services = services;
     this.buffer = buffer;
+    this.journal = journal;
   }
 
-  /** Drops expired tables, and stores all entries as one load. If it throws, they stay buffered. */
+  /**
+   * Drops expired tables, and stores all entries in one commit. If it throws, they stay buffered.
+   */
   void writeBatch() {
+    journal.recoverEntries(this::resolveLoad).forEach(entry -> buffer.addEntry(entry, true));
     resolveBatch();
     dropExpiredTables();
     List<HistoryEntry> entries = buffer.peekEntries();
     if (!entries.isEmpty()) {
       HistoryTables tables = readTables();
       if (!tables.settings().retention().isZero()) {
-        loadEntries(tables.findOpenTable().orElseGet(() -> createTable(tables)), tables, entries);
+        loadEntries(tables, entries);
       }
-      buffer.removeEntries(entries.size());
+      removeEntries(entries);
     }
   }
 
-  /** After the abort, the load has either committed or never will. */
+  private void removeEntries(List<HistoryEntry> entries) {
+    buffer.removeEntries(entries.size());
+    journal.deleteEntries(entries);
+  }
+
   private void resolveBatch() {
     WrittenBatch batch = unresolvedBatch;
-    if (batch == null) {
-      return;
+    if (batch != null && resolveLoad(batch.loadId)) {
+      removeEntries(batch.entries);
     }
-    services.catalog().commitChanges(List.of(new Change.AbortLoads(List.of(batch.loadId))));
+    unresolvedBatch = null;
+  }
+
+  /** Returns whether the load has committed. After the abort, it either has or never will. */
+  private boolean resolveLoad(long loadId) {
+    services.catalog().commitChanges(List.of(new Change.AbortLoads(List.of(loadId))));
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
-      if (snapshot.getState().loadHistory().stream()
-          .anyMatch(
-              load ->
-                  load.loadId() == batch.loadId && load.state() == LoadRecord.State.COMMITTED)) {
-        buffer.removeEntries(batch.entryCount);
-      }
-      unresolvedBatch = null;
+      return snapshot.getState().loadHistory().stream()
+          .anyMatch(load -> load.loadId() == loadId && load.state() == LoadRecord.State.COMMITTED);
     }
   }
 
@@ -101,15 +114,15 @@ final class HistoryWriter {
     }
   }
 
-  private Table createTable(HistoryTables tables) {
+  private Table createTable(HistoryTables tables, HistorySeries series) {
     try (Transaction transaction = services.transactions().begin(false)) {
       Table table =
           transaction.createTable(
-              tables.getNextName(), HistoryTables.createLayout(), ObjectProperties.INTERNAL);
+              tables.getNextName(series), HistoryTables.createLayout(), ObjectProperties.INTERNAL);
       transaction.commit();
       return table;
     } catch (TrivetException error) {
-      return readTables().findOpenTable().orElseThrow(() -> error);
+      return readTables().findOpenTable(series).orElseThrow(() -> error);
     }
   }
 
@@ -120,16 +133,31 @@ final class HistoryWriter {
     }
   }
 
-  private void loadEntries(Table table, HistoryTables tables, List<HistoryEntry> entries) {
+  private void loadEntries(HistoryTables tables, List<HistoryEntry> entries) {
+    Map<HistorySeries, List<HistoryEntry>> entriesBySeries =
+        entries.stream()
+            .collect(
+                Collectors.groupingBy(HistoryEntry::series, TreeMap::new, Collectors.toList()));
+    Map<Long, List<HistoryEntry>> entriesByTable = new LinkedHashMap<>();
+    entriesBySeries.forEach(
+        (series, members) ->
+            entriesByTable.put(
+                tables.findOpenTable(series).orElseGet(() -> createTable(tables, series)).id(),
+                members));
+    long storedBytes = tables.tables().stream().mapToLong(Table::getStoredBytes).sum();
     try (Transaction transaction = services.transactions().begin(false)) {
-      Load load = transaction.beginLoad(table.id(), null);
-      WriteSummary summary = sendRows(load.getTarget(), entries);
-      checkFreeSpace(
-          load.getTarget(),
-          summary,
-          tables.tables().stream().mapToLong(Table::getStoredBytes).sum());
-      load.finish(summary);
-      unresolvedBatch = new WrittenBatch(load.getTarget().loadId(), entries.size());
+      List<Long> loadIds = new ArrayList<>();
+      entriesByTable.forEach(
+          (tableId, members) -> {
+            Load load = transaction.beginLoad(tableId, null);
+            WriteSummary summary = sendRows(load.getTarget(), members);
+            checkFreeSpace(load.getTarget(), summary, storedBytes);
+            load.finish(summary);
+            loadIds.add(load.getTarget().loadId());
+          });
+      // The first series is the last whose table, and with it the load's record, is dropped.
+      journal.recordBatch(loadIds.getFirst(), entries);
+      unresolvedBatch = new WrittenBatch(loadIds.getFirst(), entries);
       transaction.commit();
       unresolvedBatch = null;
     }

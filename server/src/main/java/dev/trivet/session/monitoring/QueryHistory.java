@@ -1,5 +1,7 @@
 package dev.trivet.session.monitoring;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
@@ -11,6 +13,7 @@ import dev.trivet.sql.Identifiers;
 import java.net.InetAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,11 +23,19 @@ public final class QueryHistory {
   private static final Logger LOG = LoggerFactory.getLogger(QueryHistory.class);
   private static final int HEAP_BYTES_PER_BUFFER_BYTE = 32;
 
+  /** About what the columns besides the texts store. */
+  private static final int STORED_BYTES_PER_ROW = 100;
+
+  /** What remains of the text of DDL beyond its user's quota. */
+  private static final int MAX_SHORT_TEXT_LENGTH = 300;
+
   private final Services services;
   private final QueryLog log;
   private final HistoryBuffer buffer =
       new HistoryBuffer(
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFER_BYTE, this::createGapEntry);
+  private final HistoryQuotas quotas = new HistoryQuotas();
+  private volatile @Nullable HistoryJournal journal;
 
   public QueryHistory(Services services, QueryLog log) {
     this.services = services;
@@ -53,15 +64,55 @@ public final class QueryHistory {
       boolean isAudited) {
     boolean hasPlan = progress.getProfile().isPresent();
     boolean keepsPlan = hasPlan && !progress.isConfidential() && isSlow(status);
-    buffer.addEntry(
+    boolean fitsQuota = chargeQuota(status, origin.userId(), isAudited, keepsPlan);
+    HistorySeries series =
+        isAudited && (fitsQuota || sqlState == null)
+            ? HistorySeries.AUDIT
+            : fitsQuota ? HistorySeries.GENERAL : HistorySeries.OVERFLOW;
+    // The size limit does not delete such a row, so it must be small.
+    boolean isShortened = series == HistorySeries.AUDIT && !fitsQuota;
+    boolean storesPlan = keepsPlan && !isShortened;
+    HistoryEntry entry =
         new HistoryEntry(
-            status,
+            isShortened ? status.withText(shortenText(status.text())) : status,
             origin,
             tag,
             sqlState,
-            hasPlan ? QueryMeasurements.summarizeAsync(progress, keepsPlan) : null,
-            keepsPlan),
-        isAudited);
+            hasPlan ? QueryMeasurements.summarizeAsync(progress, storesPlan) : null,
+            storesPlan,
+            series);
+    HistoryJournal current = journal;
+    if (current != null && entry.needsJournal() && !getSettings().retention().isZero()) {
+      current.writeEntry(entry);
+    }
+    buffer.addEntry(entry, series == HistorySeries.AUDIT);
+  }
+
+  void setJournal(HistoryJournal newJournal) {
+    journal = newJournal;
+  }
+
+  /** A superuser has no quota, since it can change the limits. */
+  private boolean chargeQuota(
+      QueryStatus status, long userId, boolean isAudited, boolean keepsPlan) {
+    User user = services.catalog().getLocalState().users().get(status.user());
+    long bytes =
+        STORED_BYTES_PER_ROW
+            + (long) status.text().getBytes(UTF_8).length
+            + Objects.toString(status.error(), "").getBytes(UTF_8).length
+            + (keepsPlan ? QueryMeasurements.MAX_PLAN_LENGTH : 0);
+    return (user != null && user.superuser())
+        || quotas.addBytes(userId, isAudited, bytes, getSettings(), System.currentTimeMillis());
+  }
+
+  private static String shortenText(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_SHORT_TEXT_LENGTH
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_SHORT_TEXT_LENGTH));
+  }
+
+  private HistorySettings getSettings() {
+    return HistorySettings.of(services.catalog().getLocalState());
   }
 
   HistoryBuffer getBuffer() {
@@ -69,8 +120,7 @@ public final class QueryHistory {
   }
 
   private boolean isSlow(QueryStatus status) {
-    return 1000 * status.elapsedSeconds()
-        >= HistorySettings.of(services.catalog().getLocalState()).planThreshold().toMillis();
+    return 1000 * status.elapsedSeconds() >= getSettings().planThreshold().toMillis();
   }
 
   private HistoryEntry createGapEntry(long droppedCount) {
@@ -102,6 +152,7 @@ public final class QueryHistory {
             null,
             "",
             "%.400s".formatted(error.getMessage()));
-    return new HistoryEntry(status, origin, tag, error.getSqlState(), null, false);
+    return new HistoryEntry(
+        status, origin, tag, error.getSqlState(), null, false, HistorySeries.AUDIT);
   }
 }

@@ -23,6 +23,23 @@ public record QueryStatus(
     @Nullable String resultCache,
     String text,
     @Nullable String error) {
+  QueryStatus withText(String newText) {
+    return new QueryStatus(
+        id,
+        coordinatorId,
+        processId,
+        user,
+        state,
+        startMicros,
+        elapsedSeconds,
+        predictedSeconds,
+        doneFraction,
+        rowCount,
+        resultCache,
+        newText,
+        error);
+  }
+
   /** Returns the row of {@code system.queries}. */
   CatalogRow createRow() {
     return new CatalogRow()

@@ -28,6 +28,7 @@ record CreateMaterializedViewHandler(Statement.CreateMaterializedView create, lo
 
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
+    record.markAudited();
     context.getSnapshot().checkNotBehind();
     Transaction transaction = context.beginWrite(TAG);
     context.getSession().transaction().addStagedBytes(stagedBytes);

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record CreateTableAsHandler(Statement.CreateTableAs create) implements StatementHandler {
   @Override
   public Result execute(StatementContext context, QueryRecord record) {
+    record.markAudited();
     context.getSnapshot().checkNotBehind();
     Transaction transaction = context.beginDefinition("CREATE TABLE AS", List.of(create.table()));
     RelationChanges changes = new RelationChanges(context, transaction);

@@ -30,6 +30,7 @@ class HistoryBufferTest {
         null,
         null,
         null,
-        false);
+        false,
+        HistorySeries.GENERAL);
   }
 }

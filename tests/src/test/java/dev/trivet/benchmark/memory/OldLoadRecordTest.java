@@ -6,6 +6,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LabeledRows;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.MultisetHash;
@@ -43,6 +44,17 @@ class OldLoadRecordTest {
     commitOtherLoads();
 
     assertThat(sumRowCounts("june")).isEqualTo(expectedCounts);
+  }
+
+  @Test
+  void internalTableKeepsItsLastCommit() {
+    catalog.commitChanges(new Change.CreateTable(1, "history", LAYOUT, ObjectProperties.INTERNAL));
+    catalog.commitChanges(catalog.createLoad(1, "history", null, ONE_ROW));
+    LoadRecord commit = catalog.getState().loadHistory().getLast();
+
+    commitOtherLoads();
+
+    assertThat(catalog.getState().loadHistory()).hasSize(1001).startsWith(commit);
   }
 
   private void commitOtherLoads() {

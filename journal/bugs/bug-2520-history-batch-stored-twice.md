@@ -1,0 +1,15 @@
+# Bug 2520: a batch of the history could be stored twice
+
+**Found by** a reader of the code (a model).
+
+**Symptom.** After an unknown outcome and 1,000 further loads, the coordinator took its committed batch for an aborted
+one. It was not seen on real processes.
+
+**Cause.** `HistoryWriter` looks for the commit in the catalog's last 1,000 loads.
+
+**Fix.** The catalog keeps the last commit of each coordinator into each internal table, however old. The last 1,000
+records, on which outcomes of entries can depend, are the same as before, so old logs replay alike.
+
+**Test.** `OldLoadRecordTest.internalTableKeepsItsLastCommit`.
+
+**Cost.** One record for each coordinator and internal table.

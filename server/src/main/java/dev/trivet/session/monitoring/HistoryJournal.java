@@ -1,0 +1,143 @@
+package dev.trivet.session.monitoring;
+
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.disk.Disk;
+import dev.trivet.io.message.Serialization;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the entries of DDL and grants on the coordinator's disk, one file each, until a batch has
+ * stored them. One thread applies all changes in order, so a deletion never precedes its file. A
+ * failed or stalled disk fails no statement and no batch. Thread-safe.
+ */
+final class HistoryJournal implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryJournal.class);
+  private static final String DIRECTORY = "history-journal";
+  private static final String BATCH_FILE = "batch";
+  private static final String ENTRY_SUFFIX = ".entry";
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(2);
+
+  /** The last load that was about to commit with entries of the journal. */
+  private record StoredBatch(long loadId, List<String> fileNames) {}
+
+  private final Disk disk;
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(Thread.ofVirtual().name("history-journal").factory());
+
+  /** The files of an earlier process, until {@link #recoverEntries} succeeds. */
+  private final List<String> leftoverNames = new ArrayList<>();
+
+  HistoryJournal(Disk disk) {
+    this.disk = disk;
+    leftoverNames.addAll(disk.list(DIRECTORY));
+  }
+
+  /** Returns once {@code entry} is durable, or after a timeout. */
+  void writeEntry(HistoryEntry entry) {
+    byte[] bytes = Serialization.toBytes(entry.toStored());
+    awaitChange(() -> disk.replaceFile(resolveName(getFileName(entry)), bytes, new IoAccount()));
+  }
+
+  /** Records that {@code entries} are stored if the load {@code loadId} commits. */
+  void recordBatch(long loadId, List<HistoryEntry> entries) {
+    List<String> names = listFileNames(entries);
+    if (!names.isEmpty()) {
+      byte[] bytes = Serialization.toBytes(new StoredBatch(loadId, names));
+      awaitChange(() -> disk.replaceFile(resolveName(BATCH_FILE), bytes, new IoAccount()));
+    }
+  }
+
+  void deleteEntries(List<HistoryEntry> entries) {
+    deleteFiles(listFileNames(entries));
+  }
+
+  /**
+   * Returns, once, the entries that an earlier process has not stored. Only the thread that writes
+   * the batches calls it, before the first.
+   */
+  List<HistoryEntry> recoverEntries(LongPredicate isLoadCommitted) {
+    if (leftoverNames.stream().noneMatch(name -> name.endsWith(ENTRY_SUFFIX))) {
+      return List.of();
+    }
+    for (StoredBatch batch : readFiles(BATCH_FILE, StoredBatch.class)) {
+      if (isLoadCommitted.test(batch.loadId)) {
+        deleteFiles(batch.fileNames);
+        leftoverNames.removeAll(batch.fileNames);
+      }
+    }
+    List<HistoryEntry.Stored> entries = readFiles(ENTRY_SUFFIX, HistoryEntry.Stored.class);
+    leftoverNames.clear();
+    return entries.stream().map(HistoryEntry.Stored::toEntry).toList();
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private <T> List<T> readFiles(String suffix, Class<T> type) {
+    List<T> values = new ArrayList<>();
+    for (String name : leftoverNames.stream().filter(each -> each.endsWith(suffix)).toList()) {
+      try {
+        values.add(
+            Serialization.fromBytes(disk.readFile(resolveName(name), new IoAccount()), type));
+      } catch (TrivetException error) {
+        Futures.checkInterrupted();
+        LOG.warn("Cannot read {}: {}", resolveName(name), error.getMessage());
+      }
+    }
+    return values;
+  }
+
+  private void deleteFiles(List<String> names) {
+    if (!names.isEmpty()) {
+      awaitChange(
+          () -> {
+            names.forEach(name -> disk.delete(resolveName(name)));
+            disk.syncDirectory(DIRECTORY);
+          });
+    }
+  }
+
+  private void awaitChange(Runnable change) {
+    try {
+      CompletableFuture<Void> result =
+          CompletableFuture.runAsync(change, executor)
+              .whenComplete(
+                  (_, error) -> {
+                    if (error != null) {
+                      LOG.warn("Cannot write to {}: {}", DIRECTORY, error.getMessage());
+                    }
+                  });
+      boolean _ = Futures.awaitQuietly(List.of(result), WRITE_TIMEOUT);
+    } catch (RejectedExecutionException | TrivetException _) {
+      // The node is stopping. A statement that has committed must not report an error.
+    }
+  }
+
+  private static List<String> listFileNames(List<HistoryEntry> entries) {
+    return entries.stream()
+        .filter(HistoryEntry::needsJournal)
+        .map(HistoryJournal::getFileName)
+        .toList();
+  }
+
+  private static String getFileName(HistoryEntry entry) {
+    return entry.status().startMicros() + "-" + entry.status().id() + ENTRY_SUFFIX;
+  }
+
+  private static String resolveName(String fileName) {
+    return DIRECTORY + "/" + fileName;
+  }
+}

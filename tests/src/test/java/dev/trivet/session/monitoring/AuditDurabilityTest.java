@@ -1,0 +1,163 @@
+package dev.trivet.session.monitoring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.catalog.Table;
+import dev.trivet.cluster.InProcessCluster;
+import dev.trivet.cluster.InProcessOptions;
+import dev.trivet.io.Futures;
+import dev.trivet.pgwire.SqlClient;
+import dev.trivet.session.Services;
+import dev.trivet.storage.table.StorageMessages.RecordHistory;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither a crash nor a user's statements remove the history's rows of DDL. */
+class AuditDurabilityTest {
+  private static final String COORDINATOR = "coordinator-0";
+  private static final String GRANTS =
+      "SELECT query FROM system.query_history WHERE command_tag = 'GRANT'";
+  private static final String GRANT = "GRANT SELECT ON orders TO ann";
+  private static final int MAX_BYTES = 200_000;
+
+  private InProcessCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) throws SQLException {
+    cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(2));
+    executeSql("CREATE USER ann PASSWORD 'secret'; CREATE TABLE orders (id int)");
+    flushHistory();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT length('%s')", "COMMENT ON TABLE own /* %s */ IS 'a'"})
+  void floodOfOneUserDeletesOnlyItsOwnLaterRows(String format) throws SQLException {
+    executeSql("ALTER SYSTEM SET trivet.query_history_max_bytes = " + MAX_BYTES);
+    executeSql("SELECT 'of another user'");
+    Random random = new Random(2191);
+    byte[] bytes = new byte[10_000];
+    try (SqlClient ann = SqlClient.connectAs(cluster, 0, "ann", "secret")) {
+      ann.execute("CREATE TABLE own (id int); CREATE TABLE audited (id int);DROP TABLE audited");
+      for (int index = 1; index <= 60; index++) {
+        random.nextBytes(bytes);
+        ann.execute(format.formatted(Base64.getUrlEncoder().encodeToString(bytes)));
+        if (index % 3 == 0) {
+          flushHistory();
+        }
+      }
+    }
+    assertHistoryHas(
+        "SELECT query FROM system.query_history"
+            + " WHERE query IN ('DROP TABLE audited', 'SELECT ''of another user''') ORDER BY 1",
+        "DROP TABLE audited",
+        "SELECT 'of another user'");
+    InProcessCluster.waitUntil(
+        "the history is near its size limit",
+        () -> {
+          flushHistory();
+          return sumOverTables(Table::getStoredBytes) < 2 * MAX_BYTES;
+        });
+  }
+
+  @Test
+  void acknowledgedGrantSurvivesAPowerLoss() throws SQLException {
+    try (HistoryJournal _ = attachJournal()) {
+      executeSql(GRANT);
+      cluster.cutPower(List.of(COORDINATOR));
+    }
+    for (int restart = 0; restart < 2; restart++) {
+      startCoordinator();
+      assertHistoryHas(GRANTS, GRANT);
+      cluster.cutPower(List.of(COORDINATOR));
+    }
+  }
+
+  @Test
+  void crashAfterTheCommitOfABatchStoresNoRowTwice() throws SQLException {
+    CompletableFuture<Void> committed = new CompletableFuture<>();
+    CompletableFuture<Void> crashed = new CompletableFuture<>();
+    try (HistoryJournal _ = attachJournal()) {
+      executeSql(GRANT);
+      long rowCount = sumOverTables(Table::getRowCount);
+      for (String workerId : cluster.getWorkerIds()) {
+        cluster
+            .getNode(workerId)
+            .getTransport()
+            .setRequestInterceptor(
+                request -> {
+                  if (request instanceof RecordHistory
+                      && (committed.isDone() || sumOverTables(Table::getRowCount) > rowCount)) {
+                    committed.complete(null);
+                    Futures.await(crashed);
+                  }
+                });
+      }
+      Thread.startVirtualThread(this::flushHistory);
+      Futures.await(committed);
+      cluster.cutPower(List.of(COORDINATOR));
+    } finally {
+      crashed.complete(null);
+    }
+    startCoordinator();
+    executeSql("GRANT INSERT ON orders TO ann");
+    assertHistoryHas(GRANTS + " ORDER BY 1", "GRANT INSERT ON orders TO ann", GRANT);
+  }
+
+  /** A coordinator in this process has no history interval, and so writes no entry by itself. */
+  private HistoryJournal attachJournal() {
+    HistoryJournal journal = new HistoryJournal(cluster.getNode(COORDINATOR).getDisks().getFirst());
+    cluster.getCoordinator(COORDINATOR).getSessions().getQueryHistory().setJournal(journal);
+    return journal;
+  }
+
+  /** A read waits only a limited time for the buffered rows. */
+  private void assertHistoryHas(String query, String... expectedRows) throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      InProcessCluster.waitUntil(
+          "the history has " + List.of(expectedRows),
+          () -> client.selectRows(query).containsAll(List.of(expectedRows)));
+      assertThat(client.selectRows(query)).containsExactly(expectedRows);
+    }
+  }
+
+  private long sumOverTables(ToLongFunction<Table> measure) {
+    return getServices().catalog().getLocalState().tables().values().stream()
+        .mapToLong(measure)
+        .sum();
+  }
+
+  private void startCoordinator() {
+    cluster.startNode(COORDINATOR);
+    cluster.waitUntilReady();
+  }
+
+  private void flushHistory() {
+    HistoryService.flushCoordinators(getServices());
+  }
+
+  private Services getServices() {
+    return cluster.getCoordinator(COORDINATOR).getSessions().getServices();
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(sql);
+    }
+  }
+}
