@@ -13,3 +13,4 @@ header in another letter case or column order, and the rows below the latter had
 
 **Cost.** A key of up to 8 characters of the first field, and one binary search, for each row. A data row that consists of the
 column names needs `--header-line`.
+On a busy host, a load of 4 million rows took 12.6 to 13.1 s of CPU time in three runs, and 12.9 and 13.2 s in two of ded4da57.
