@@ -27,7 +27,7 @@ settings. It found no lost data, wrong answer or privilege leak. The cases were 
 Compaction still changes a `REPEATABLE` sample, as [sql.md](../docs/sql.md#samples) says. No cheap key is both stable and correct; this was
 reasoned from the code, and not measured. A row's origin is only the id of its load, so it selects whole loads. With a hash of the values added, it still
 selects all or none of a load's equal rows, which ruins the sample of a table with few distinct rows, and it reads every column.
-A stable sample needs a stored row id, which changes the data format.
+A stable and cheap sample needs a stored row id, which changes the data format. [Bug 2308](bugs/bug-2308-compaction-changes-a-repeatable-sample.md) later chose the stable, costly one.
 
 ## Not covered
 

@@ -31,7 +31,7 @@ a3b67e70 ran the iterations for `EXPLAIN`, which then took until the limit on an
 |---|---|
 | `random()` | A restart from checkpoints would need the rules for non-repeatable plans, and `REPEATABLE` is impossible. Not built. |
 | A hash of its values | Survives compaction, but reads every column, and selects all or none of equal rows. Not built. |
-| That hash and its rank among equal rows | Exact and stable, but a window over the whole table costs more than the query without a sample. Not built. |
+| That hash and its rank among equal rows | Exact and stable, but a window over the whole table costs more than the query without a sample. Used for `REPEATABLE` since [bug 2308](bugs/bug-2308-compaction-changes-a-repeatable-sample.md). |
 | A hash of its address (chosen) | Deletions already depend on equal addresses on both replicas. It reads no stored column. |
 
 `count(*), sum(k)` took 0.24 s without a sample, and the same with 1% by either method: the scan reads all pages.

@@ -68,7 +68,6 @@ class SampleAndRecursionRecoveryTest extends ClusterFixture {
   @ParameterizedTest
   @ValueSource(strings = {"BERNOULLI", "SYSTEM"})
   void repeatableSampleIsEqualOnEveryPlanAndReplica(String method) throws SQLException {
-    // These are too few deleted rows for a compaction, which would change the sample.
     client.execute("DELETE FROM tree WHERE id % 701 = 0");
     String query =
         "SELECT count(*), sum(a.id) FROM tree a TABLESAMPLE %s (30) REPEATABLE (5) JOIN tree b ON a.parent_id = b.id"

@@ -3,12 +3,14 @@ package dev.trivet.expression.function;
 import static dev.trivet.columnar.DataType.BIGINT;
 import static dev.trivet.columnar.DataType.BOOLEAN;
 import static dev.trivet.columnar.DataType.DOUBLE;
+import static dev.trivet.columnar.DataType.TEXT;
 
 import dev.trivet.columnar.KeyHasher;
 
 /**
  * The internal function {@code is_sampled(fraction, seed, key, ...)}, which is true for that
- * fraction of all keys. Different seeds select independent sets.
+ * fraction of all keys. Different seeds select independent sets. In {@code is_sampled(fraction,
+ * digest, rank)}, the digest covers the seed.
  */
 public final class SampleFunction {
   public static final String NAME = "is_sampled";
@@ -24,6 +26,10 @@ public final class SampleFunction {
         .withOptional(1)
         .withTraits(Overload.Trait.INFALLIBLE)
         .computeBoolean(SampleFunction::isSampled);
+    registry
+        .define(NAME, BOOLEAN, DOUBLE, TEXT, BIGINT)
+        .withTraits(Overload.Trait.INFALLIBLE)
+        .computeBoolean(SampleFunction::isDigestSampled);
   }
 
   private static boolean isSampled(Arguments row) {
@@ -31,6 +37,16 @@ public final class SampleFunction {
     for (int index = 1; index < row.getCount(); index++) {
       hash = KeyHasher.mix(hash + INCREMENT + row.getLong(index));
     }
-    return (hash >>> 11) * 0x1.0p-53 < row.getDouble(0);
+    return isBelowFraction(hash, row.getDouble(0));
+  }
+
+  private static boolean isDigestSampled(Arguments row) {
+    byte[] digest = row.getBytes(1);
+    long hash = KeyHasher.hashBytes(digest, 0, digest.length);
+    return isBelowFraction(KeyHasher.mix(hash + INCREMENT * row.getLong(2)), row.getDouble(0));
+  }
+
+  private static boolean isBelowFraction(long hash, double fraction) {
+    return (hash >>> 11) * 0x1.0p-53 < fraction;
   }
 }

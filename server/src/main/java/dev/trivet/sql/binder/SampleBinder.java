@@ -22,9 +22,12 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
 /**
- * Binds TABLESAMPLE as a filter on a hash of a seed and each row's address. The address is the same
- * on both replicas, and the seed is a constant of the plan. So every plan and every attempt of one
- * statement select the same rows, also without REPEATABLE.
+ * Binds TABLESAMPLE as a filter on a hash of a seed and each row's identity. The seed is a constant
+ * of the plan, so every plan and every attempt of one statement select the same rows.
+ *
+ * <p>Without REPEATABLE the identity is the row's address, which is the same on both replicas.
+ * Compaction changes addresses, so with REPEATABLE it is the row's values and its rank among equal
+ * rows.
  */
 record SampleBinder(BindContext context, FromItem.SampledTable sample, Scope scope) {
   private static final List<HiddenColumn> BLOCK_ADDRESS =
@@ -34,18 +37,44 @@ record SampleBinder(BindContext context, FromItem.SampledTable sample, Scope sco
     int useIndex = context.getRelationUses().size();
     Source source = bindTable.get();
     if (!(source.plan() instanceof PlanNode.Scan scan)
-        || !(context.getRelationUses().get(useIndex).relation() instanceof Table)) {
+        || !(context.getRelationUses().get(useIndex).relation() instanceof Table table)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "TABLESAMPLE clause can only be applied to tables and materialized views",
           sample.position());
     }
-    // Compaction changes addresses, but not the table's version.
     context.getSession().markUnversionedRead();
-    context.getSession().markHiddenColumnRead(scan.tableId());
-
     List<HiddenColumn> address = getAddress();
-    List<Expression> arguments = new ArrayList<>(List.of(bindFraction(), bindSeed()));
+    Constant fraction = bindFraction();
+    PlanNode rows =
+        sample.seed() == null
+            ? filterByAddress(scan, address, fraction)
+            : filterByValues(scan, table.layout().keyIndexes(), fraction);
+    return new Source(Plans.select(rows, scan.outputs()), source.namespace(), List.of(), List.of());
+  }
+
+  /** Partitioning by the columns of {@code keyIndexes} too keeps the rows on their workers. */
+  private PlanNode filterByValues(PlanNode.Scan scan, List<Integer> keyIndexes, Constant fraction) {
+    List<Expression> values = new ArrayList<>(List.of(bindSeed()));
+    values.addAll(scan.outputs());
+    Column digest = context.getPlans().allocate("row_digest", DataType.TEXT);
+    Expression digestCall =
+        context.getTyping().resolveCall("digest_row", values.toArray(Expression[]::new));
+    List<Column> keys = keyIndexes.stream().map(scan.outputs()::get).toList();
+    PlanNode ranked =
+        Plans.rank(
+            context.getPlans(),
+            Plans.extend(scan, List.of(digest), List.of(digestCall)),
+            "row_number",
+            Plans.concatenate(keys, List.of(digest)),
+            List.of());
+    return filterRows(ranked, List.of(fraction, digest, ranked.outputs().getLast()));
+  }
+
+  private PlanNode filterByAddress(
+      PlanNode.Scan scan, List<HiddenColumn> address, Constant fraction) {
+    context.getSession().markHiddenColumnRead(scan.tableId());
+    List<Expression> arguments = new ArrayList<>(List.of(fraction, bindSeed()));
     List<PlanNode.ScanColumn> columns = new ArrayList<>(scan.columns());
     for (HiddenColumn hidden : address) {
       Column column = context.getPlans().allocate(hidden.getLayout().name(), DataType.BIGINT);
@@ -61,13 +90,13 @@ record SampleBinder(BindContext context, FromItem.SampledTable sample, Scope sco
             Constant.TRUE,
             List.of(),
             columns.stream().map(PlanNode.ScanColumn::column).toList());
+    return filterRows(rows, arguments);
+  }
+
+  private PlanNode filterRows(PlanNode rows, List<Expression> arguments) {
     Expression isSampled =
         context.getTyping().resolveCall(SampleFunction.NAME, arguments.toArray(Expression[]::new));
-    return new Source(
-        Plans.select(Plans.filter(rows, List.of(isSampled)), scan.outputs()),
-        source.namespace(),
-        List.of(),
-        List.of());
+    return Plans.filter(rows, List.of(isSampled));
   }
 
   private List<HiddenColumn> getAddress() {
