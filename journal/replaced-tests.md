@@ -124,3 +124,21 @@ A model-labelled review by a model that wrote none of these changes, up to 42691
 | e9f5a1a6, 5cadd5f0 | `SqlParserTest`, `AlterTableTest` | As strict: each removed refusal is a feature now, and 12 refusals replace the 8. |
 | 3d7cccd4 | `MemoryPreemptionTest.loadCompletes…` | Stricter, except that it no longer requires the first load to preempt. That load did in 8 of 8 runs. |
 | Others | `MaterializedViewTest`, `ScriptTesterTest`, `ExternalClientTest`, `S3BackupTest`, `PartitionedInputTest`, `DiskLagDetectorTest` | As strict: new cases or arguments, or moved code |
+
+## Tests that changed after ded4da57
+
+A model-labelled review by a model that wrote none of these changes, of every test file that lost lines up to bfa046f0. It read the diffs, and did no mutation testing.
+None became weaker.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `BackupTest.rolesGrantsViewsAndLabelsAreRestored` | The backup's retention is 48 h, not 2 h, since a restore no longer lowers it. | As strict: the value is still not the default, and must be restored. `RestoreTest.restoreNeverShortensARetention` checks a lower one. |
+| `TableRewriteTest.pastEndsAt…`, now `pastOutlasts…` | Two reads that had to give 72000 must give the old rows. | Stricter: the same statements, and exact rows. The old test asserted bug 2302. |
+| `ReleasePlanTest` | Two workers have half of the memory each. | As strict: the same total and assertions |
+| `DifferentialTesterTest`, `StoredClusterTest` | A further assertion, and a further stored cluster | Stricter |
+| `DegradedWorkerTest`, `LegacyViewTest` | Code moved to methods. | As strict |
+| `LoadTest.refusesABatchWhoseRowCountIsWrong` | The payload has the new sequence number. | As strict: the same message |
+| `AddressChangeTest`, `BoundedMemoryTest`, `CatalogImageTest`, `CoordinatorLeaseTest`, `HeartbeatMonitorTest`, `ParquetBitFlipTest`, `RestoreScenario`, `SmallMessageMemoryTest`, `StoredLongNamesTest` | New arguments or constructors | As strict |
+
+`QueryRestartTest.onlyQueryFailsAfterTwoCrashesOfAnyCause` asserted the symptom of bug 93, and is an expected failure again. That change is the reviewer's own.
+`queryEndsAfterTwoCrashesOfWorkersThatReturn` has the same input, and still checks the SQLSTATE.

@@ -60,3 +60,5 @@ bytes for each page of 2,048 values.
 `RetainedBlockReaderTest` and `RetainedFileTest.repairUsesTheBlocksOfASectionWithoutItsEntryAfterARestart` cover lost
 entries. `RetainedFileTest.repairRestoresALoadAfterBothDirectoriesAreDamaged` covers the backup, and `OldFormatRecoveryTest`
 the files of earlier releases. `FileUpgradeTest.format2LoadSurvivesTheTruncationOfBothReplicas` covers their rewrite.
+
+`OldFormatRecoveryTest.sectionOfATruncatedFormat2FileIsRecovered` is the expected failure for the second limit, on one replica's file.

@@ -12,8 +12,8 @@ uncommitted loads, with their replica maps (`PinnedLoads`). The leader restores 
 worker that lacks one is `catching_up`. The poll now precedes the inventory, or a load that was sealed in between would
 seem to be missing.
 
-**Limit.** A load that only a snapshot still has gets no substitute for a worker that stays away. An open transaction
-gets substitutes at its commit.
+**Later.** At first, a load that only a snapshot still had got no substitute for a worker that stayed away. The fix of
+[bug 285](bug-285-open-snapshot-kept-one-copy.md) ended that limit, and has its test.
 
 **Cost.** A larger reply to the poll. A frozen coordinator delays a round's copies by 2 s, where it delayed the next
 round before.

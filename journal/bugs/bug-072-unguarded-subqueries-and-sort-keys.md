@@ -24,3 +24,6 @@ that are graphs, in every rewrite.
 
 **Later.** With [errors as values](../errors-as-values.md), data exceptions need no guard: `FailingJoinKeyTest` has 14 subqueries in one `OR`.
 The limit above remains for the errors that are not carried.
+
+**Open.** Carried errors reach the size limit too. Ten subqueries with failing keys behind a true operand of `OR` give 54001, and six give the answer.
+`UnneededErrorTest.subqueriesBehindATrueOperandRaiseNoError` is the expected failure.

@@ -19,3 +19,6 @@ of 12, since the query itself may fill every disk; at 259d100 they counted towar
 
 **Test.** In `QueryRestartTest`, with injected errors: `queryIsPlannedAgainIfASurvivorLacksTheMemoryForTwoTasks`,
 `onlyRepeatedFailuresOfOneProcessEndAQuery`, `queryStopsUsingAWorkerThatEndsEachOfItsRuns` and `queryOutlastsThirtyBrokenConnections`.
+
+**Open.** `QueryRestartTest.queryOutlastsOneHundredBrokenConnections` is the expected failure for the limit. Restarting until `statement_timeout` would
+pass it, but would hang a statement without a timeout. Resuming a connection without ending the run was not tried.

@@ -31,3 +31,5 @@ compaction for 2 s, or up to 30 s behind hundreds of small loads.
 `continuousUpdatesOfOneTransactionStarveNoMerge` and `laterUpdateOfAnOpenTransactionAbortsOnlyAMergeOfItsRows`, which both
 failed without the fix. The latter's slow case fails without the wait of 10 s. It replaces a series of deletes of 3 s
 each, which passed by chance without that wait.
+
+**Open.** `OpenBugTest.runningUpdateDelaysNoMergeOfLaterLoads` is the expected failure for the limit. No fix was tried.

@@ -72,4 +72,4 @@ gets only rows with valid checksums, and an error in place of a completion.
 `resultIsCompleteOnceItsFirstRowIsSent`, which was an expected failure, and `ResultMirrorTest` cover the mirror. On real processes, zeroing both files under an
 open cursor gave 58030 after 101,000 of 3M rows, and now gives all rows.
 
-`queryOutlastsCrashesThatNoQueryCauses` is an expected failure for the remaining limit.
+`QueryRestartTest.queryOutlastsCrashesThatNoQueryCauses` is an expected failure for the remaining limit.

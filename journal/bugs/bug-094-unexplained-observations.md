@@ -5,4 +5,7 @@
 **Claim.** Queries were three times slower for 14 minutes with idle CPUs. One socket leaked. A worker was `catching_up`
 for a minute.
 
-**So far.** Each was seen once, and none has been reproduced, so there is no test. No run has aimed at them yet.
+**So far.** Each was seen once, and none has been reproduced, so there is no test.
+
+**An attempt** by an independent tester (a model) on ded4da57 killed six workers under load. The nodes' socket counts did not grow (11, 7, 7 and 7
+before; 9, 7, 7 and 5 after), and each worker was `ready` after 10 to 19 s. The host was overloaded, so the slowdown could not be judged.

@@ -26,3 +26,6 @@ subquery's filter above an aggregate or `DISTINCT` removes, since no error is ca
 **Test.** `deferred_errors.sql`, with the cases of a3b67e70.
 
 **Later.** `JoinKeyGuards` was replaced by [errors as values](../errors-as-values.md), and the open cases are in `fallible_keys.sql`.
+
+**Open** for the operators that carry no error. `UnneededErrorTest.keyOfAFullJoinRaisesNoErrorOnARowThatALaterJoinRemoves` is the expected failure.
+Its result needs no failing row; whether PostgreSQL raises the error depends on its plan, and was not checked.

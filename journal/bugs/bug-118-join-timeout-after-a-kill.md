@@ -16,3 +16,6 @@ Reading the restart path gave two candidates, neither confirmed. On saturated ho
 And `AbortAttempt` is sent once, so a worker that misses it can keep the old attempt's memory until the query ends.
 
 Nothing was changed for it.
+
+An independent tester (a model) tried again on ded4da57, on an overloaded host. Over six kills under load, with mirrors and `materialize_all` among the settings,
+the slowest statement took 3.5 s. On 240 workers with four kills, none reached its timeout of 100 s, and the slowest took 49 s.

@@ -51,3 +51,6 @@ Nothing was measured on 240 workers.
 **A wrong guess** was that the grants came from windows below two of the smallest blocks. Allowing every stream 512 bytes without a lease changed nothing.
 
 **Tests.** `ExchangeSharesTest` and `ExchangeBudgetTest.aSenderWithoutAWindowLeaseWaitsForNoGrant`.
+
+**The fix is not confirmed.** An independent tester (a model) ran q02 with the date filter five times on 240 workers of ded4da57, on an overloaded host.
+The runs took 3.5 to 5.9 s, against predictions of 1.4 to 1.8 s, and none stalled. That is too few for a stall in one of 240 queries.

@@ -23,3 +23,7 @@ lacks the mark refuses reads and commits for that one worker (`CoordinatorRollba
 **What remained.** If no worker recorded the DDL, or the only one was down at the restart, a rollback of two coordinators'
 disks lost it unnoticed. This entry claimed that only refusing DDL without two workers could avoid that. It overlooked the
 third coordinator: see [the third witness](../third-witness.md).
+
+**Open with a single coordinator.** DDL that it acknowledged while no worker ran has one copy. After a rollback of that disk, every file is
+as if the DDL had never been sent, so no check can notice. Refusing such DDL would only move the limit: it would block `DROP TABLE` on full disks.
+`CoordinatorRollbackTest.singleCoordinatorNoticesALostDefinitionThatNoWorkerRecorded` is the expected failure.

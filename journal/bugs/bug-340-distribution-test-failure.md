@@ -15,3 +15,6 @@ mvn -pl tests -am test -Dtest=SqlFileTest -DsqlFile=distribution -DsqlFileRunCou
 ```
 
 A mismatch now prints its plan, and `./trivet test` keeps the reports of failed tests in `target/test-failures`.
+
+An independent tester (a model) ran `distribution.sql` on three worker processes of ded4da57, with random plan shapes and six kills.
+All 2,320 statements of 20 passes had the expected output.

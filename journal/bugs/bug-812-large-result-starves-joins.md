@@ -37,3 +37,5 @@ An eviction writes a file of its own and replaces the blocks afterwards, so a fu
 
 Of the six slowest joins of the second row, two overlapped a collection of 1 s on the coordinator. The other four overlapped no pause above 0.5 s
 on any node. A wrong guess was the client's interpreter lock: its timer thread was never 0.2 s late.
+
+Bug 940 has no expected-failure test. It struck about one join in 270, only on an overloaded host, and its cause is unknown, so no barrier can provoke it.

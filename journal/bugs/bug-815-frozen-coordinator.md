@@ -14,3 +14,6 @@ client had a timeout of its own.
 The URL of `status --json` is unchanged, because programs append their own parameters to it.
 
 **Test.** `FrozenCoordinatorTest` stops a real process. The keepalives and the pgjdbc URL in the docs have no test.
+
+**Open.** `FrozenCoordinatorTest.statementTimeoutEndsTheWaitForAFrozenCoordinator` is the expected failure for the limit. Only another process on the
+coordinator's machine could close its sockets, by killing it. That was not tried.

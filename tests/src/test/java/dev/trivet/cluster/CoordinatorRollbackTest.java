@@ -9,6 +9,7 @@ import dev.trivet.catalog.raft.RestartGuard;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.server.Coordinator;
 import java.io.IOException;
 import java.sql.Connection;
@@ -187,6 +188,17 @@ class CoordinatorRollbackTest extends LoadFixture {
     }
     cluster.waitUntilReady();
     createTable(nodeId, "confirmed");
+  }
+
+  @Test
+  void singleCoordinatorNoticesALostDefinitionThatNoWorkerRecorded() throws Exception {
+    loseDefinitionWithout(List.of("worker-0", "worker-1"), "ALTER TABLE t RENAME TO renamed");
+    cluster.getWorkerIds().forEach(this::restartNode);
+
+    ExpectedFailure.assertBugShows(
+        301,
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(() -> executeSql("TABLE t")));
   }
 
   private void loseDefinitionWithout(List<String> downIds, String sql) throws Exception {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.QueryMessages.CheckQuery;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -288,10 +289,18 @@ class QueryRestartTest extends ClusterFixture {
 
   /** A crash marker names no cause, so the only running query is taken for it. */
   @Test
-  void onlyQueryFailsAfterTwoCrashesOfAnyCause() throws SQLException {
+  void queryOutlastsCrashesThatNoQueryCauses() throws SQLException {
     try (SqlClient client = startLoadedCluster(3, 100)) {
       stopInTurn("worker-0", "worker-1", this::crashWorker);
-      client.assertError(QUERY, "58000", "crashed while they ran it");
+      ExpectedFailure.assertBugShows(93, "crashed while they ran it", () -> client.execute(QUERY));
+    }
+  }
+
+  @Test
+  void queryOutlastsOneHundredBrokenConnections() throws SQLException {
+    try (SqlClient client = startLoadedCluster(2, 100)) {
+      failAttempts(100);
+      ExpectedFailure.assertBugShows(89, "injected", () -> client.execute(QUERY));
     }
   }
 

@@ -2,11 +2,13 @@ package dev.trivet.loader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.cluster.ClusterNode;
 import dev.trivet.cluster.FreePorts;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.Profile;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.Programs;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
@@ -78,6 +80,24 @@ class FrozenCoordinatorTest {
       String endlessQuery = "SELECT sum(i % 7) FROM generate_series(1, 1000000000000) i";
       SqlClient.assertFailure(
           () -> watchdog.watchCall(() -> statement.execute(endlessQuery)), "57014");
+    }
+  }
+
+  /** The socket timeout, of twice the failure timeout, only ends the wait that shows the bug. */
+  @Test
+  void statementTimeoutEndsTheWaitForAFrozenCoordinator() throws SQLException {
+    String url = cluster.getUrl().replaceFirst("@[^/]*", "@127.0.0.1:" + coordinator.sqlPort());
+    try (Connection connection = SqlUrl.parse(url).connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET statement_timeout = '1s'");
+      connection.setNetworkTimeout(Runnable::run, 12_000);
+      coordinator.freeze();
+      Throwable error = catchThrowable(() -> statement.execute("SELECT 1"));
+
+      ExpectedFailure.assertBugShows(
+          815,
+          "SocketTimeoutException",
+          () -> assertThat(String.valueOf(error.getCause())).doesNotContain("Read timed out"));
     }
   }
 

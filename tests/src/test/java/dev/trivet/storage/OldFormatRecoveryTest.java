@@ -7,6 +7,7 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.TokenBucket;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.file.DiskSet;
 import dev.trivet.storage.file.FileRecovery;
 import dev.trivet.storage.file.Section;
@@ -63,6 +64,16 @@ class OldFormatRecoveryTest {
       Files.write(path, bytes);
       assertThat(recoverLastSection()).isEmpty();
     }
+  }
+
+  @Test
+  void sectionOfATruncatedFormat2FileIsRecovered() throws IOException {
+    copyFile(FORMAT_2_FILE);
+    truncateFile();
+    ExpectedFailure.assertBugShows(
+        6,
+        "Expecting Optional to contain a value",
+        () -> assertThat(recoverLastSection()).isPresent());
   }
 
   @Test

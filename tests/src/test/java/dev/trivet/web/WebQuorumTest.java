@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -37,6 +38,10 @@ class WebQuorumTest {
       assertThat(web.getStatusCode("/api/queries", "dropped:secret")).isEqualTo(503);
       assertThat(web.sendRequest("GET", "/metrics", "scraper:secret").body())
           .contains("trivet_quorum 0.0");
+      ExpectedFailure.assertBugShows(
+          2316,
+          "not to be equal to:\\s+200",
+          () -> assertThat(web.getStatusCode("/metrics", "dropped:secret")).isNotEqualTo(200));
       assertThat(web.getStatusCode("/metrics", "scraper:wrong")).isEqualTo(401);
 
       cluster.killNode("coordinator-1");
