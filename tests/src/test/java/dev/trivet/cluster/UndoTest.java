@@ -45,6 +45,19 @@ class UndoTest extends ModelFixture {
   }
 
   @Test
+  void timeParameterCannotDecideTheTypeOfAnotherParameter() throws SQLException {
+    executeSql("CREATE TABLE t AS SELECT timestamp '2024-01-01 09:00' AS sold_at");
+    String before = selectValue("SELECT clock_timestamp()");
+    executeSql("ALTER TABLE t ALTER sold_at TYPE date");
+    String after = selectValue("SELECT clock_timestamp()");
+    executeSql(
+        "PREPARE past AS SELECT count(*) FROM t FOR SYSTEM_TIME AS OF $1 WHERE sold_at < $2");
+
+    getClient().assertRows("EXECUTE past ('%s', '2024-01-02')".formatted(after), "1");
+    getClient().assertError("EXECUTE past ('%s', '2024-01-01 12:00')".formatted(before), "0A000");
+  }
+
+  @Test
   void pastRowsFollowUncommittedColumnChanges() throws SQLException {
     executeSql("CREATE TABLE t (id int, shelf int, price int); INSERT INTO t VALUES (1, 11, 500)");
     String past = "t" + readTimeClause();

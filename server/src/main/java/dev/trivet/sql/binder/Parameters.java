@@ -25,6 +25,7 @@ public final class Parameters {
   private final @Nullable List<Constant> values;
   private final Map<Integer, DataType> elementTypes;
   private boolean hasUntypedUse;
+  private int useCount;
 
   private Parameters(
       List<DataType> types, @Nullable List<Constant> values, Map<Integer, DataType> elementTypes) {
@@ -151,7 +152,13 @@ public final class Parameters {
         : Expressions.mapChildren(expression, Parameters::replaceWithNulls);
   }
 
+  /** Returns how often {@link #bindParameter} has been called. */
+  int getUseCount() {
+    return useCount;
+  }
+
   Expression bindParameter(int number, int position) {
+    useCount++;
     if (elementTypes.containsKey(number)) {
       throw SqlException.unsupported("this use of an array parameter", position);
     }

@@ -16,6 +16,7 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.SqlExpression;
+import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -35,6 +36,7 @@ record PastTableBinder(BindContext context) {
     }
     context.getPlans().countTable();
     context.markPastRead();
+    int previousUseCount = context.getParameters().getUseCount();
     OptionalLong micros = evaluateTime(item.time());
     Optional<OtherTable> other = findOtherTable(item.name(), micros);
     Table table = other.map(OtherTable::table).orElseGet(() -> getCurrentTable(item.name()));
@@ -48,6 +50,9 @@ record PastTableBinder(BindContext context) {
                 name.position()));
     Table rows =
         micros.isPresent() ? context.getSession().openPastTable(table, micros.getAsLong()) : table;
+    if (micros.isPresent() && context.getParameters().getUseCount() > previousUseCount) {
+      checkDescribedTypes(item.name(), rows);
+    }
     String schemaName =
         context
             .getSnapshot()
@@ -58,6 +63,28 @@ record PastTableBinder(BindContext context) {
             .orElse(name.schema());
     Source source = Source.of(new RelationBinder(context).bindScan(rows, rows.layout()));
     return source.withNamespace(source.namespace().nameTable(schemaName, table.name()));
+  }
+
+  /**
+   * The statement was described without its time, so its other parameters and its result have the
+   * types that follow from today's columns.
+   */
+  private void checkDescribedTypes(QualifiedName name, Table rows) {
+    Table described =
+        findOtherTable(name, OptionalLong.empty())
+            .map(OtherTable::table)
+            .orElseGet(() -> getCurrentTable(name));
+    for (ColumnLayout column : rows.layout().columns()) {
+      int index = described.getColumnNames().indexOf(column.name());
+      DataType type = column.type().withoutModifiers();
+      if (index >= 0 && !described.layout().getTypes().get(index).withoutModifiers().equals(type)) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "column \"%s\" of \"%s\" had type %s at that time, so the time of %s must be a literal, not a parameter"
+                .formatted(column.name(), name, column.type(), CLAUSE),
+            name.position());
+      }
+    }
   }
 
   /** Returns nothing while the statement is only described, and a parameter has no value. */
