@@ -10,7 +10,7 @@ queue behind a compaction that held the shared write memory while it waited for 
 **Fix.** Copies have their own write limit. If the pool is full, `CopyMemory` admits one file at a time from the heap's margin. Preemption was
 rejected: the query's windows cannot spill, so its restart would need the same memory, and fail with 53200 beside the copy.
 
-**Test.** `WriteAvailabilityTest.copyCompletesBesideAQueryThatFillsItsTarget`.
+**Test.** `CopyMemoryTest`. Its first version ran the long query itself, whose CPU time and allocations probably delayed the other tests of its JVM.
 
 **Cost.** A worker can exceed `memory_bytes` by about 1/15; its heap is at least 15% and 100 MB larger. Compaction still waits, and so does a load
 beside many small queries.

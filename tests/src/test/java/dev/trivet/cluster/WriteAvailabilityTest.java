@@ -12,23 +12,14 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
-import dev.trivet.node.NodeMessages.GetWorkerUsage;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
-import dev.trivet.storage.table.ReplicaMap;
-import dev.trivet.storage.table.StorageMessages.CopySections;
-import dev.trivet.storage.table.StorageMessages.SectionSource;
-import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.write.LoadWriter;
-import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.Statement;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,7 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** A worker's failure fails and stalls no write, and no query delays a copy. */
+/** A worker's failure fails and stalls no write. */
 class WriteAvailabilityTest extends LoadFixture {
   private static final String VICTIM = "worker-1";
   private static final String CREATE_SOURCE =
@@ -154,80 +145,6 @@ class WriteAvailabilityTest extends LoadFixture {
       client.execute("UPDATE source SET id = 1");
       client.assertRows("SELECT count(*), sum(id) FROM source", "101000|101000");
     }
-  }
-
-  /** Bug 2212. The query's windows cannot spill, and need the same memory after a restart. */
-  @Test
-  void copyCompletesBesideAQueryThatFillsItsTarget() throws Exception {
-    InProcessOptions options = InProcessOptions.ofWorkers(3);
-    cluster = InProcessCluster.start(directory, options);
-    try (Connection connection = cluster.connect();
-        Statement statement = connection.createStatement()) {
-      statement.execute(CREATE_SOURCE);
-      String sql =
-          """
-          SELECT count(*) FROM (
-            SELECT approx_count_distinct(id) OVER recent + approx_count_distinct(id + 1) OVER recent
-              + approx_count_distinct(id + 2) OVER recent AS estimate
-            FROM source WINDOW recent AS (ORDER BY id ROWS 800 PRECEDING)) windows
-          WHERE md5(repeat(estimate::text, 500000)) = ''""";
-      CompletableFuture<Void> query =
-          CompletableFuture.runAsync(
-              () -> SqlClient.assertFailure(() -> statement.execute(sql), "57014", "user request"),
-              Thread::startVirtualThread);
-      try {
-        long fullBytes = (long) (0.85 * options.memoryBytes());
-        waitUntil(
-            "the query fills a worker",
-            () -> query.isDone() || findWorkerAbove(fullBytes).isPresent());
-        String targetId = findWorkerAbove(fullBytes).orElseThrow();
-        CopySections copy = createCopyRequest(targetId);
-        assertThat(
-                Futures.await(
-                        cluster.getNode(COORDINATOR).getTransport().call(targetId, copy),
-                        Duration.ofSeconds(80))
-                    .sections())
-            .isNotEmpty()
-            .hasSameSizeAs(copy.sections());
-      } finally {
-        statement.cancel();
-      }
-      query.get();
-    }
-  }
-
-  /** Returns a request for the sections of the only load that {@code targetId} lacks. */
-  private CopySections createCopyRequest(String targetId) {
-    try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
-      StoredLoad load =
-          snapshot.getTables().stream()
-              .filter(table -> table.name().equals("source"))
-              .findFirst()
-              .orElseThrow()
-              .loads()
-              .getFirst();
-      ReplicaMap map = snapshot.getState().getReplicaMap(load);
-      return new CopySections(
-          load.loadId(),
-          load.buckets().stream()
-              .filter(bucket -> !map.getReplicas(bucket).contains(targetId))
-              .mapToObj(bucket -> new SectionSource(bucket, map.getReplicas(bucket)))
-              .toList());
-    }
-  }
-
-  private Optional<String> findWorkerAbove(long reservedBytes) {
-    return cluster.getWorkerIds().stream()
-        .filter(
-            nodeId ->
-                Futures.await(
-                            cluster
-                                .getNode(COORDINATOR)
-                                .getTransport()
-                                .call(nodeId, new GetWorkerUsage()))
-                        .reservedBytes()
-                    > reservedBytes)
-        .findFirst();
   }
 
   private void interceptRequests(Consumer<Object> interceptor) {
