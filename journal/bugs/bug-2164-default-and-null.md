@@ -19,3 +19,8 @@ absent, so the bug cannot be fixed for it.
 **Cost.** About 24 more bytes for each label and table, with those of bugs 2172 and 2422. A labeled load hashes each
 value with one more mixing step, and a skipped one evaluates its defaults. An unlabeled `COPY` or `INSERT` no longer
 hashes at all. The loader of ded4da57 gets 42710 for a retry of a label that this release has hashed.
+
+On a busy host, with this version and ded4da57 side by side, three labeled `INSERT ... SELECT` of 2 million rows took
+12.3, 8.4 and 6.4 s, against 11.3, 8.6 and 5.9 s. After an upgrade of real processes, true retries of ded4da57's labels
+were skipped, also after `DROP COLUMN`: `COPY` and `INSERT` with defaults, the loader with and without `--replace`, and a
+transaction whose label included a view's state table.

@@ -15,3 +15,5 @@ lost with the coordinator's disk, or if that takes over 2 s to write them.
 **Test.** `AuditDurabilityTest.acknowledgedGrantSurvivesAPowerLoss` and `crashAfterTheCommitOfABatchStoresNoRowTwice`.
 
 **Cost.** Two syncs on the coordinator for each DDL statement or grant.
+On a busy host, with this version and ded4da57 side by side, three runs of 100 `COMMENT` statements took 66, 52 and 55 ms
+for each, against 56, 44 and 40 ms. A `GRANT` followed by `SIGKILL` lost its row only on ded4da57.

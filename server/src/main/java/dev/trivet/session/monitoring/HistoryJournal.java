@@ -26,24 +26,25 @@ final class HistoryJournal implements AutoCloseable {
   private static final String DIRECTORY = "history-journal";
   private static final String BATCH_FILE = "batch";
   private static final String ENTRY_SUFFIX = ".entry";
-  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(2);
 
   /** The last load that was about to commit with entries of the journal. */
   private record StoredBatch(long loadId, List<String> fileNames) {}
 
   private final Disk disk;
+  private final Duration writeTimeout;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("history-journal").factory());
 
   /** The files of an earlier process, until {@link #recoverEntries} succeeds. */
   private final List<String> leftoverNames = new ArrayList<>();
 
-  HistoryJournal(Disk disk) {
+  HistoryJournal(Disk disk, Duration writeTimeout) {
     this.disk = disk;
+    this.writeTimeout = writeTimeout;
     leftoverNames.addAll(disk.list(DIRECTORY));
   }
 
-  /** Returns once {@code entry} is durable, or after a timeout. */
+  /** Returns once {@code entry} is durable, or after {@code writeTimeout}. */
   void writeEntry(HistoryEntry entry) {
     byte[] bytes = Serialization.toBytes(entry.toStored());
     awaitChange(() -> disk.replaceFile(resolveName(getFileName(entry)), bytes, new IoAccount()));
@@ -120,7 +121,7 @@ final class HistoryJournal implements AutoCloseable {
                       LOG.warn("Cannot write to {}: {}", DIRECTORY, error.getMessage());
                     }
                   });
-      boolean _ = Futures.awaitQuietly(List.of(result), WRITE_TIMEOUT);
+      boolean _ = Futures.awaitQuietly(List.of(result), writeTimeout);
     } catch (RejectedExecutionException | TrivetException _) {
       // The node is stopping. A statement that has committed must not report an error.
     }

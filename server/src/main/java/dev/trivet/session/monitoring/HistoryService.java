@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides when a coordinator stores its history entries: periodically, early, or on request. */
 public final class HistoryService implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(2);
   public static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(5);
 
   /** Has a coordinator try to store its entries. The reply is whether that has ended in time. */
@@ -42,7 +43,7 @@ public final class HistoryService implements AutoCloseable {
   public HistoryService(Services services, QueryHistory history, Duration interval, Disk disk) {
     this.interval = interval;
     buffer = history.getBuffer();
-    journal = new HistoryJournal(disk);
+    journal = new HistoryJournal(disk, JOURNAL_TIMEOUT);
     if (!interval.isZero()) {
       history.setJournal(journal);
     }

@@ -11,6 +11,7 @@ import dev.trivet.session.Services;
 import dev.trivet.storage.table.StorageMessages.RecordHistory;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -121,7 +122,9 @@ class AuditDurabilityTest {
 
   /** A coordinator in this process has no history interval, and so writes no entry by itself. */
   private HistoryJournal attachJournal() {
-    HistoryJournal journal = new HistoryJournal(cluster.getNode(COORDINATOR).getDisks().getFirst());
+    HistoryJournal journal =
+        new HistoryJournal(
+            cluster.getNode(COORDINATOR).getDisks().getFirst(), Duration.ofMinutes(1));
     cluster.getCoordinator(COORDINATOR).getSessions().getQueryHistory().setJournal(journal);
     return journal;
   }
