@@ -127,18 +127,21 @@ A model-labelled review by a model that wrote none of these changes, up to 42691
 
 ## Tests that changed after ded4da57
 
-A model-labelled review by a model that wrote none of these changes, of every test file that lost lines up to bfa046f0. It read the diffs, and did no mutation testing.
-None became weaker.
+A model-labelled review by a model that wrote none of these changes, of every test file that lost lines up to 59b9aff4, and of the change for bug 2511. It read the diffs, and did no mutation testing.
+Only `DiskFailureTest` requires less than before.
 
 | Test | Change | Verdict |
 |---|---|---|
 | `BackupTest.rolesGrantsViewsAndLabelsAreRestored` | The backup's retention is 48 h, not 2 h, since a restore no longer lowers it. | As strict: the value is still not the default, and must be restored. `RestoreTest.restoreNeverShortensARetention` checks a lower one. |
 | `TableRewriteTest.pastEndsAt…`, now `pastOutlasts…` | Two reads that had to give 72000 must give the old rows. | Stricter: the same statements, and exact rows. The old test asserted bug 2302. |
+| `DiskFailureTest.aCopiedFileIsDeletedWithItsLastSection` | It waits up to 60 s for the files to go. | As strict for a leak. It no longer requires the deletion before the reply, which a running rewrite never ensured. |
 | `ReleasePlanTest` | Two workers have half of the memory each. | As strict: the same total and assertions |
 | `DifferentialTesterTest`, `StoredClusterTest` | A further assertion, and a further stored cluster | Stricter |
 | `DegradedWorkerTest`, `LegacyViewTest` | Code moved to methods. | As strict |
 | `LoadTest.refusesABatchWhoseRowCountIsWrong` | The payload has the new sequence number. | As strict: the same message |
-| `AddressChangeTest`, `BoundedMemoryTest`, `CatalogImageTest`, `CoordinatorLeaseTest`, `HeartbeatMonitorTest`, `ParquetBitFlipTest`, `RestoreScenario`, `SmallMessageMemoryTest`, `StoredLongNamesTest` | New arguments or constructors | As strict |
+| `AddressChangeTest`, `BoundedMemoryTest`, `CatalogImageTest`, `CoordinatorLeaseTest`, `HeartbeatMonitorTest`, `HistoryBufferTest`, `ParquetBitFlipTest`, `RestoreScenario`, `SmallMessageMemoryTest`, `StoredLongNamesTest` | New arguments or constructors | As strict |
 
 `QueryRestartTest.onlyQueryFailsAfterTwoCrashesOfAnyCause` asserted the symptom of bug 93, and is an expected failure again. That change is the reviewer's own.
 `queryEndsAfterTwoCrashesOfWorkersThatReturn` has the same input, and still checks the SQLSTATE.
+Since the fix of bug 2308, also the reviewer's, `repeatableSampleIsEqualOnEveryPlanAndReplica` has the same assertions, but no longer depends on row addresses.
+Only the samples without `REPEATABLE` in its class do.

@@ -18,3 +18,5 @@ and borrowing did not evict the cache, which fills most of the headroom.
 The gain on a cluster is **not measured**: in 12 runs of d01 beside q12 or n02, the earlier version did not spill again.
 
 **Not tried.** Adding the buffers of partial aggregates and remote lookups to the planned memory, or letting a build within its plan wait.
+
+**Test.** `MemoryPreemptionTest.joinDoesNotSpillBesideAQueryThatExceedsItsPlannedMemory` is an expected failure.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Futures;
 import dev.trivet.io.network.Transport;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.NodeMessages.GetWorkerUsage;
 import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.ReadBlock;
@@ -236,6 +237,53 @@ class MemoryPreemptionTest extends ClusterFixture {
       long idSum = 240_000L * 240_001 / 2 - 1;
       assertThat(rows.get()).containsExactly("719997|" + 3 * idSum + "|719997");
       assertThat(reductions).containsSubsequence(false, true, false);
+    }
+  }
+
+  /** worker-1 does not begin the underestimated query, so worker-0 holds its hash table. */
+  @Test
+  void joinDoesNotSpillBesideAQueryThatExceedsItsPlannedMemory() throws Exception {
+    InProcessOptions options = InProcessOptions.ofWorkers(2);
+    cluster = InProcessCluster.start(directory, options);
+    try (SqlClient client = new SqlClient(cluster.connect());
+        SqlClient reader = new SqlClient(cluster.connect())) {
+      client.execute(CREATE_TABLE);
+      CompletableFuture<Long> firstQueryId = new CompletableFuture<>();
+      CompletableFuture<Void> joinEnd = new CompletableFuture<>();
+      cluster
+          .getNode("worker-1")
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof RunFragment run) {
+                  firstQueryId.complete(run.queryId());
+                  if (firstQueryId.join() == run.queryId()) {
+                    Futures.await(joinEnd.copy());
+                  }
+                }
+              });
+      reader.execute(
+          """
+          SET trivet.node_shares = uniform; SET trivet.disabled_optimizations = replanning;
+          SET trivet.row_count_factors = 'texts = 0.01'
+          """);
+      // Otherwise the join preempts the first query once that is 10 s late.
+      client.execute("SET trivet.scheduling = fair; SET trivet.node_shares = uniform");
+      CompletableFuture<List<String>> rows =
+          Futures.supplyAsync(
+              () ->
+                  reader.selectRows(
+                      "SELECT count(*) FROM texts a JOIN texts b ON a.id = b.id AND a.body <= b.body"));
+      try {
+        InProcessCluster.waitUntil(
+            "the query holds two thirds of memory_bytes",
+            () -> getReservedBytes("worker-0") > options.memoryBytes() * 2 / 3);
+        ExpectedFailure.assertBugShows(
+            1284, "not to contain pattern", () -> assertJoinDoesNotSpill(client, 160_000));
+      } finally {
+        joinEnd.complete(null);
+      }
+      assertThat(rows.get()).containsExactly("240000");
     }
   }
 
