@@ -259,6 +259,7 @@ class DiskFailureTest {
   }
 
   @Test
+  @Timeout(60)
   void aCopiedFileIsDeletedWithItsLastSection() throws IOException {
     loadRows(1000);
     copySections("c", "a");
@@ -266,6 +267,10 @@ class DiskFailureTest {
     assertThat(listIntactBuckets("c")).containsExactly(1, 3);
     assertExactScan("c");
     cluster.deleteSections("c", load, 1, 3);
+    // The first deletion has started a rewrite, whose own thread deletes the files that it holds.
+    while (cluster.getNode("c").disks().stream().anyMatch(disk -> !disk.list("loads").isEmpty())) {
+      Clock.getSystemClock().sleep(Duration.ofMillis(1));
+    }
     assertThat(cluster.listFiles("c")).isEmpty();
   }
 
