@@ -54,8 +54,7 @@ public final class Session implements AutoCloseable {
   /** Whether a COMMIT has completed in the request that the client still waits for. */
   private boolean hasCommittedInRequest;
 
-  /** The record of an executed statement whose outcome is that of the commit at the next Sync. */
-  private @Nullable QueryRecord uncommittedRecord;
+  private final UncommittedRecords uncommittedRecords = new UncommittedRecords();
 
   Session(SessionState state, int secretKey) {
     this.state = state;
@@ -203,9 +202,10 @@ public final class Session implements AutoCloseable {
     try {
       if (state.transaction().hasImplicitWrites()) {
         QueryRecord record =
-            uncommittedRecord == null ? new QueryRecord(state, "COMMIT") : uncommittedRecord;
-        uncommittedRecord = null;
+            Objects.requireNonNullElseGet(
+                uncommittedRecords.removeLastRecord(), () -> new QueryRecord(state, "COMMIT"));
         runLogged(record, state.transaction()::commit);
+        uncommittedRecords.finishRecords(null);
         record.finish(null);
       } else {
         commitUnlessInBlock();
@@ -221,7 +221,7 @@ public final class Session implements AutoCloseable {
   }
 
   public void abortTransaction() {
-    finishRolledBackRecord();
+    uncommittedRecords.finishRolledBackRecords();
     state.transaction().abort();
   }
 
@@ -275,7 +275,7 @@ public final class Session implements AutoCloseable {
   @Override
   public void close() {
     try {
-      finishRolledBackRecord();
+      uncommittedRecords.finishRolledBackRecords();
       state.releaseResources();
     } finally {
       state.manager().removeSession(state.processId());
@@ -355,7 +355,9 @@ public final class Session implements AutoCloseable {
     if (isLast) {
       commitUnlessInBlock();
     }
-    return new Completion(result.getCompletionTag(rowCount), false);
+    return new Completion(
+        result.getCompletionTag(rowCount),
+        result.rows() == null && state.transaction().hasImplicitWrites());
   }
 
   private Completion advancePortal(Portal portal, long rowLimit, QueryRecord record) {
@@ -385,7 +387,7 @@ public final class Session implements AutoCloseable {
    */
   private void runExecution(
       ParsedStatement statement, boolean isResumed, Function<QueryRecord, Completion> execution) {
-    finishUncommittedRecord(null);
+    uncommittedRecords.beginNextStatement();
     if (hasExecuted) {
       usedTime = Duration.ZERO;
     }
@@ -402,8 +404,13 @@ public final class Session implements AutoCloseable {
     Completion completion = Objects.requireNonNull(outcome.get());
     hasCommittedInRequest |= "COMMIT".equals(completion.tag());
     record.setTag(Objects.requireNonNullElse(completion.tag(), Result.SELECT));
+    if (statement.statement() instanceof Statement.Rollback) {
+      uncommittedRecords.finishRolledBackRecords();
+    } else if (!state.transaction().hasImplicitWrites()) {
+      uncommittedRecords.finishRecords(null);
+    }
     if (completion.awaitsCommit()) {
-      uncommittedRecord = record;
+      uncommittedRecords.addRecord(record);
     } else if (!isResumed) {
       record.finish(null);
     }
@@ -424,22 +431,12 @@ public final class Session implements AutoCloseable {
             action.run();
           });
     } catch (RuntimeException | StackOverflowError failure) {
-      record.finish(TrivetException.from(failure));
+      TrivetException error = TrivetException.from(failure);
+      if (error.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        uncommittedRecords.finishRecords(error);
+      }
+      record.finish(error);
       throw failure;
-    }
-  }
-
-  private void finishRolledBackRecord() {
-    finishUncommittedRecord(
-        new TrivetException(
-            SqlState.IN_FAILED_SQL_TRANSACTION,
-            "the transaction was rolled back before its commit"));
-  }
-
-  private void finishUncommittedRecord(@Nullable TrivetException error) {
-    if (uncommittedRecord != null) {
-      uncommittedRecord.finish(error);
-      uncommittedRecord = null;
     }
   }
 

@@ -1,12 +1,19 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.io.Futures;
 import dev.trivet.pgwire.SqlClient;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /**
  * What {@code system.query_history} says of statements with several plans, or with no lasting
@@ -35,6 +42,49 @@ class HistoryFiguresTest extends ClusterFixture {
               client.selectRows(
                   "SELECT description FROM system.queries JOIN system.query_operators USING (query_id) WHERE query LIKE 'CREATE MAT%'"))
           .anyMatch(description -> description.contains("md5"));
+    }
+  }
+
+  @Test
+  void recursionHasTheCostOfItsIterations() throws SQLException {
+    startCluster(1, 2);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE TABLE t AS SELECT id FROM generate_series(1, 2000) id");
+      client.assertRows(
+          "WITH RECURSIVE r (n) AS (SELECT 1997 UNION ALL SELECT id FROM r JOIN t ON id = n + 1) SELECT count(*) FROM r",
+          "4");
+      client.assertRows(
+          "SELECT cpu_seconds > 0 FROM system.query_history WHERE query LIKE 'WITH%'", "t");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"simple", "extended"})
+  void writeWithoutEffectHasNoRows(String queryMode) throws SQLException {
+    startCluster(1, 2);
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getJdbcUrl() + "&preferQueryMode=" + queryMode);
+        SqlClient client = new SqlClient(connection)) {
+      client.execute("CREATE TABLE t (id int)");
+      String input = "1\n".repeat(50_000) + "x\n";
+      assertThatThrownBy(
+              () ->
+                  connection
+                      .unwrap(PGConnection.class)
+                      .getCopyAPI()
+                      .copyIn("COPY t FROM STDIN", new StringReader(input)))
+          .hasMessageContaining("invalid input syntax");
+      client.assertError(
+          "INSERT INTO t VALUES (1); INSERT INTO t VALUES (2); SELECT 1 / 0", "22012");
+      client.execute("INSERT INTO t VALUES (3); ROLLBACK");
+      client.execute("INSERT INTO t VALUES (4); SELECT 1");
+      client.assertRows(
+          "SELECT state, sqlstate, row_count FROM system.query_history WHERE query ~ '^ *(COPY|INSERT)' ORDER BY start_time",
+          "failed|22P02|0",
+          "failed|25P02|0",
+          "failed|25P02|0",
+          "failed|25P02|0",
+          "finished|null|1");
     }
   }
 

@@ -37,7 +37,7 @@ public final class QueryRecord {
     }
   }
 
-  private record Outcome(Instant endTime, State state, @Nullable String error) {}
+  private record Outcome(State state, @Nullable String error) {}
 
   private final QueryLog log;
   private final QueryHistory history;
@@ -63,6 +63,7 @@ public final class QueryRecord {
   private volatile long id;
   private volatile long rowCount;
   private volatile @Nullable Reuse reuse;
+  private volatile @Nullable Instant endTime;
   private volatile @Nullable Outcome outcome;
 
   public QueryRecord(SessionState session, String sql) {
@@ -147,9 +148,16 @@ public final class QueryRecord {
   }
 
   public double getElapsedSeconds() {
-    Outcome ended = outcome;
-    Instant endTime = ended == null ? Instant.now() : ended.endTime();
-    return Duration.between(startTime, endTime).toNanos() / 1e9;
+    return Duration.between(startTime, getEndTime()).toNanos() / 1e9;
+  }
+
+  /** Records the end of the execution, which can precede its outcome. */
+  public void markEnded() {
+    endTime = getEndTime();
+  }
+
+  private Instant getEndTime() {
+    return Objects.requireNonNullElseGet(endTime, Instant::now);
   }
 
   boolean isVisibleTo(ClusterQueries.Requester requester) {
@@ -205,8 +213,9 @@ public final class QueryRecord {
   }
 
   public void finish(@Nullable TrivetException error) {
+    markEnded();
     if (error == null) {
-      outcome = new Outcome(Instant.now(), State.FINISHED, null);
+      outcome = new Outcome(State.FINISHED, null);
     } else {
       // A shutdown refuses a statement before it is published, with the SQLSTATE of a termination.
       boolean isTerminated = id != 0 && error.getSqlState() == SqlState.ADMIN_SHUTDOWN;
@@ -214,6 +223,9 @@ public final class QueryRecord {
           isTerminated || error.getSqlState() == SqlState.QUERY_CANCELED
               ? State.CANCELED
               : State.FAILED;
+      if (error.getSqlState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        rowCount = 0;
+      }
       String message = truncateText(error.getMessage());
       Optional<String> prefix =
           mayRevealSecret(error) ? SecretMarkers.cutBeforeSecret(fullText) : Optional.empty();
@@ -221,7 +233,7 @@ public final class QueryRecord {
         text = truncateText(prefix.get()) + " [redacted]";
         message = "SQLSTATE " + error.getSqlState().getCode();
       }
-      outcome = new Outcome(Instant.now(), state, message);
+      outcome = new Outcome(state, message);
       publish();
     }
     history.recordStatement(

@@ -69,7 +69,7 @@ final class RecursiveEvaluator {
     }
   }
 
-  /** The request's profile and load are those of the last query, which reads the tables' rows. */
+  /** The request's load is that of the last query, which reads the tables' rows. */
   QueryResult runQuery() {
     request.progress().setPhase(QueryProgress.Phase.RUNNING);
     BoundQuery resolved = query.withPlan(resolvePlan(query.root()), query.resultColumns());
@@ -156,7 +156,7 @@ final class RecursiveEvaluator {
             request.snapshot(),
             request.settings(),
             request.options().withoutResultLimit(),
-            new QueryProgress(),
+            request.progress(),
             null);
     try (BatchReader result = runner.apply(iteration)) {
       for (Batch batch; (batch = result.read()) != null; ) {
