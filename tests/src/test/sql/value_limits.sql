@@ -74,6 +74,12 @@ SELECT id, label::"char"::text, octet_length(repeat(label, 30)::name::text), id:
 --> 1||0|1
 SELECT '\101'::"char"::text, '\303'::"char"::text, '-2'::oid::text, 4294967295::oid::text, NULL::oid::text;
 --> A|\303|4294967294|4294967295|NULL
+SELECT id, (id * 65)::"char"::text FROM limits;
+--> -1|\277
+--> 0|
+--> 1|A
+SELECT (id * 128)::"char" FROM limits;
+--> ERROR 22003: "char" out of range
 SELECT id::bigint::oid FROM limits WHERE id = -1;
 --> ERROR 22003: OID out of range
 

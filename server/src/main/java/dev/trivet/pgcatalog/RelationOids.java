@@ -3,6 +3,7 @@ package dev.trivet.pgcatalog;
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.value.Strings;
 import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
 import dev.trivet.plan.Expression;
 import dev.trivet.sql.ast.QualifiedName;
@@ -10,6 +11,8 @@ import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.sql.parser.SqlParser;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -18,8 +21,15 @@ import java.util.stream.Stream;
  */
 record RelationOids(CatalogSource source, ObjectListing objects) {
   static final String CAST_NAME = "regclassin";
+
+  /** Folds the case outside the quotes. */
   static final String FUNCTION_BODY =
-      "(SELECT min(oid) FROM call_rows WHERE object_key = replace($1::text, '\"', ''))";
+      """
+      (SELECT min(oid) FROM call_rows WHERE object_key =
+        lower(split_part($1::text, '"', 1)) || split_part($1::text, '"', 2) ||
+        lower(split_part($1::text, '"', 3)) || split_part($1::text, '"', 4) ||
+        lower(split_part($1::text, '"', 5)) || split_part($1::text, '"', 6))""";
+
   static final List<ColumnDefinition> COLUMNS =
       List.of(
           new ColumnDefinition("object_key", DataType.TEXT, null),
@@ -35,7 +45,7 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
         PrivilegeAnswers.findName(argument).filter(name -> !name.matches("\\d+")).orElse(null);
     if (text != null) {
       return findOid(SqlParser.parseQualifiedName(text), requiresRelation)
-          .map(oid -> createRow(text.replace("\"", ""), oid))
+          .map(oid -> createRow(createKey(text), oid))
           .stream();
     }
     return objects
@@ -60,6 +70,14 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
             ? Optional.of(resolver.getObject(ObjectKind.TABLE, name))
             : resolver.findRelation(name);
     return relation.map(found -> objects.getOid(found.id()));
+  }
+
+  /** Returns what {@link #FUNCTION_BODY} computes from {@code name}. */
+  private static String createKey(String name) {
+    String[] parts = name.split("\"", -1);
+    return IntStream.range(0, Math.min(6, parts.length))
+        .mapToObj(index -> index % 2 == 0 ? Strings.changeCase(parts[index], false) : parts[index])
+        .collect(Collectors.joining());
   }
 
   private static CatalogRow createRow(String key, int oid) {

@@ -37,7 +37,7 @@ class DocumentedDifferenceTest extends SqlClientTestBase {
   @Test
   void systemTypesAreOnlyForCasts() {
     client.assertError("CREATE TABLE named (a name)", "0A000");
-    client.assertError("SELECT 65::\"char\"", "0A000");
+    client.assertError("SELECT 6.5::\"char\"", "0A000");
   }
 
   @Test
@@ -48,6 +48,18 @@ class DocumentedDifferenceTest extends SqlClientTestBase {
         2247,
         "timestamp out of range",
         () -> assertThat(Jdbc.queryStrings(client.connection(), query)).containsExactly("t"));
+  }
+
+  @Test
+  void unknownTypeOrSchemaNameIsAnError() {
+    ExpectedFailure.assertBugShows(
+        2601,
+        "Expecting actual not to be null",
+        () -> client.assertError("SELECT 'missing'::regtype", "42704"));
+    ExpectedFailure.assertBugShows(
+        2601,
+        "Expecting actual not to be null",
+        () -> client.assertError("SELECT 'missing'::regnamespace", "3F000"));
   }
 
   @Test

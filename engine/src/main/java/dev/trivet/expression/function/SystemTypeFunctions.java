@@ -1,16 +1,19 @@
 package dev.trivet.expression.function;
 
 import static dev.trivet.columnar.DataType.BIGINT;
+import static dev.trivet.columnar.DataType.INTEGER;
 import static dev.trivet.columnar.DataType.TEXT;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.value.Strings;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The internal functions behind casts to {@code "char"}, {@code name} and {@code oid}, whose values
- * are a TEXT or a BIGINT.
+ * The internal functions behind casts to {@code "char"}, {@code name}, {@code oid} and {@code
+ * regclass}, whose values are a TEXT or an integer.
  */
 final class SystemTypeFunctions {
   private static final long MAX_OID = 0xFFFF_FFFFL;
@@ -23,12 +26,19 @@ final class SystemTypeFunctions {
         .withTraits(Overload.Trait.INFALLIBLE)
         .computeObject(row -> convertToChar(row.getString(0)));
     registry
+        .define("convert_to_char", TEXT, INTEGER)
+        .computeObject(row -> convertToChar(row.getInt(0)));
+    registry
         .define("convert_to_name", TEXT, TEXT)
         .withTraits(Overload.Trait.INFALLIBLE)
         .computeObject(row -> Strings.truncateName(row.getString(0)));
     registry
         .define("convert_to_oid", BIGINT, BIGINT, BIGINT)
         .computeLong(row -> convertToOid(row.getLong(0), row.getLong(1)));
+    registry
+        .define("require_relation", INTEGER, INTEGER, TEXT)
+        .acceptNulls()
+        .computeObject(SystemTypeFunctions::requireRelation);
   }
 
   /** A {@code "char"} is one byte. Its text is an octal escape unless the byte is ASCII. */
@@ -37,10 +47,30 @@ final class SystemTypeFunctions {
         text.matches("\\\\[0-7]{3}")
             ? Integer.parseInt(text.substring(1), 8) & 0xFF
             : text.isEmpty() ? 0 : text.getBytes(StandardCharsets.UTF_8)[0] & 0xFF;
+    return formatByte(value);
+  }
+
+  private static String convertToChar(int code) {
+    if (code != (byte) code) {
+      throw new TrivetException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "\"char\" out of range");
+    }
+    return formatByte(code & 0xFF);
+  }
+
+  private static String formatByte(int value) {
     if (value == 0) {
       return "";
     }
     return value < 0x80 ? Character.toString(value) : "\\" + Integer.toOctalString(value);
+  }
+
+  /** Returns the OID that was found for a name, or throws if there is only the name. */
+  private static @Nullable BigDecimal requireRelation(Arguments row) {
+    if (row.isNull(0) && !row.isNull(1)) {
+      throw new TrivetException(
+          SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(row.getString(1)));
+    }
+    return row.isNull(0) ? null : BigDecimal.valueOf(row.getLong(0));
   }
 
   private static long convertToOid(long value, long minimum) {

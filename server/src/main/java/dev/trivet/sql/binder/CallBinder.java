@@ -347,6 +347,9 @@ final class CallBinder {
     if (context.getParameters().hasUnknownType()) {
       windows.deferInference(output, guardOperands(isolated), window);
     }
+    if (Set.of("lag", "lead", "first_value", "last_value", "nth_value").contains(name)) {
+      context.getObjectIdentifiers().recordCopies(arguments, List.of(output));
+    }
     return output;
   }
 

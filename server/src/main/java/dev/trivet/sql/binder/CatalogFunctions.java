@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.sql.ast.TypeName;
@@ -29,8 +30,10 @@ final class CatalogFunctions {
   Optional<Expression> bindCall(String name, List<Expression> givenArguments) {
     ObjectIdentifiers identifiers = context.getObjectIdentifiers();
     List<Expression> arguments = new ArrayList<>(givenArguments);
-    if (takesRelation(name, arguments.size()) && arguments.getFirst().type().isString()) {
-      arguments.set(0, bindCall("regclassin", arguments.subList(0, 1)).orElseThrow());
+    if (takesRelation(name, arguments.size())
+        && (arguments.getFirst().type().isString() || Typing.isUntyped(arguments.getFirst()))) {
+      Expression text = context.getTyping().castExplicitly(arguments.getFirst(), DataType.TEXT);
+      arguments.set(0, bindCall("regclassin", List.of(text)).orElseThrow());
     }
     arguments.replaceAll(identifiers::convertToNumber);
     return context
@@ -38,7 +41,15 @@ final class CatalogFunctions {
         .getVirtualTables()
         .findFunctionBody(name, arguments.size())
         .map(body -> expandBody(body, createScope(name, arguments)))
+        .map(result -> requireRelation(name, arguments, result))
         .map(result -> identifiers.recordCall(name, result));
+  }
+
+  /** A constant name was checked when its row was listed. */
+  private Expression requireRelation(String name, List<Expression> arguments, Expression oid) {
+    return name.equals("regclassin") && !Expressions.findColumns(arguments.getFirst()).isEmpty()
+        ? context.getTyping().resolveCall("require_relation", oid, arguments.getFirst())
+        : oid;
   }
 
   /** Returns whether the first argument of a call may be the name of a relation. */

@@ -241,7 +241,9 @@ final class FromBinder {
     PlanNode joined =
         join(join.type(), left.plan(), right.plan(), Expressions.combineConjuncts(equalities));
     PlanBuilder builder = new PlanBuilder(context.getPlans(), joined);
-    Namespace common = Namespace.of(names, builder.addDistinctColumns(merged, names));
+    List<Column> mergedColumns = builder.addDistinctColumns(merged, names);
+    context.getObjectIdentifiers().recordCopies(merged, mergedColumns);
+    Namespace common = Namespace.of(names, mergedColumns);
     List<NamedColumn> others =
         Stream.concat(left.namespace().columns().stream(), right.namespace().columns().stream())
             .filter(column -> !names.contains(column.name()))

@@ -8,7 +8,6 @@ import dev.trivet.sql.planner.Plans;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,8 +50,16 @@ final class ObjectIdentifiers {
 
   /** Records that each of {@code targets} has the values of the source at its index. */
   void recordCopies(List<? extends Expression> sources, List<? extends Expression> targets) {
-    for (int index = 0; !outputFunctions.isEmpty() && index < sources.size(); index++) {
-      String outputFunction = findOutputFunction(sources.get(index));
+    recordUnion(List.of(sources), targets);
+  }
+
+  /** Like {@link #recordCopies}, if a target has its values from any of {@code rows}. */
+  void recordUnion(
+      List<? extends List<? extends Expression>> rows, List<? extends Expression> targets) {
+    for (int index = 0; !outputFunctions.isEmpty() && index < targets.size(); index++) {
+      int columnIndex = index;
+      String outputFunction =
+          findCommonFunction(rows.stream().map(row -> row.get(columnIndex)).toList());
       if (outputFunction != null && targets.get(index).type().isInteger()) {
         outputFunctions.put(targets.get(index), outputFunction);
       }
@@ -104,17 +111,29 @@ final class ObjectIdentifiers {
     if (outputFunctions.isEmpty() || !value.type().isInteger()) {
       return null;
     }
-    List<Expression> branches =
+    String recorded = outputFunctions.get(value);
+    if (recorded != null) {
+      return recorded;
+    }
+    return findCommonFunction(
         switch (value) {
           case Expression.Coalesce coalesce -> coalesce.arguments();
           case Expression.Case choice ->
               Plans.concatenate(choice.results(), List.of(choice.otherwise()));
+          case Expression.Call call when Set.of("greatest", "least").contains(call.function()) ->
+              call.arguments();
           default -> List.of();
-        };
-    return branches.stream()
-        .map(this::findOutputFunction)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(outputFunctions.get(value));
+        });
+  }
+
+  /** The common type of an object identifier and a column of numbers is a number. */
+  private @Nullable String findCommonFunction(List<? extends Expression> alternatives) {
+    List<@Nullable String> functions =
+        alternatives.stream()
+            .filter(value -> !(value instanceof Expression.Constant constant && constant.isNull()))
+            .<@Nullable String>map(this::findOutputFunction)
+            .distinct()
+            .toList();
+    return functions.size() == 1 ? functions.getFirst() : null;
   }
 }

@@ -38,6 +38,7 @@ record RecursiveBinder(BindContext context, Query.CommonTable table) {
     PlanContext plans = context.getPlans();
     long tableId = plans.beginRecursiveTable();
     Relation previousRows = Relation.of(plans.share(createScan(tableId, names, types)));
+    context.getObjectIdentifiers().recordCopies(anchor.columns(), previousRows.columns());
     Relation step =
         queries.bindQuery(
             Query.of(union.operands().getLast()), scope.addCommonTable(table.name(), previousRows));
@@ -46,7 +47,9 @@ record RecursiveBinder(BindContext context, Query.CommonTable table) {
         new RecursiveTable(
             tableId, table.name(), castRows(anchor, types), castRows(step, types), !union.all()),
         table.position());
-    return Relation.of(createScan(tableId, names, types));
+    Relation rows = Relation.of(createScan(tableId, names, types));
+    context.getObjectIdentifiers().recordCopies(anchor.columns(), rows.columns());
+    return rows;
   }
 
   private void refuseClause(String clause, boolean isPresent) {

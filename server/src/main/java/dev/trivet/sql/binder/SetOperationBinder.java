@@ -47,8 +47,17 @@ final class SetOperationBinder {
       prefix.add(operand);
     }
     Relation rows = combineOperands(operation, prefix);
-    operands.forEach(
-        operand -> context.getObjectIdentifiers().recordCopies(operand.columns(), rows.columns()));
+    context
+        .getObjectIdentifiers()
+        .recordUnion(
+            operands.stream()
+                .map(
+                    operand ->
+                        IntStream.range(0, rows.columns().size())
+                            .mapToObj(operand::getValue)
+                            .toList())
+                .toList(),
+            rows.columns());
     return rows;
   }
 

@@ -109,6 +109,10 @@ public final class TypeNames {
     Expression value = typing.castExplicitly(operand, resolve(type));
     return switch (type.name()) {
       case "char" -> {
+        if (operand.type().isInteger()) {
+          yield typing.resolveCall(
+              "convert_to_char", typing.castExplicitly(operand, DataType.INTEGER));
+        }
         if (!operand.type().isString() && !Typing.isUntyped(operand)) {
           throw SqlException.unsupported(
               "a cast of %s to \"char\"".formatted(operand.type()), type.position());

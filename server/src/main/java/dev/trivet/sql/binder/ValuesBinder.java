@@ -36,7 +36,6 @@ final class ValuesBinder {
       DataType type = Casts.findCommonType("VALUES", getColumnValues(rows, index));
       columns.add(context.getPlans().allocate("column" + (index + 1), type));
     }
-    rows.forEach(row -> context.getObjectIdentifiers().recordCopies(row, columns));
     return createRelation(columns, rows.stream().map(row -> castRow(row, columns)).toList());
   }
 
@@ -51,6 +50,7 @@ final class ValuesBinder {
   }
 
   Relation createRelation(List<Column> columns, List<List<Expression>> rows) {
+    context.getObjectIdentifiers().recordUnion(rows, columns);
     if (rows.stream().flatMap(List::stream).noneMatch(context.getPlans()::containsSubquery)) {
       return Relation.of(new PlanNode.Values(columns, rows));
     }

@@ -39,6 +39,7 @@ class ScriptTesterTest {
           "convert_to_char",
           "convert_to_name",
           "convert_to_oid",
+          "require_relation",
           "is_sampled");
 
   private final Grammar grammar = new Grammar();
