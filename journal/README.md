@@ -40,6 +40,7 @@ open ones are in the [known issues](../README.md#known-issues).
 
 ## Joins
 
+- [What assumes where rows are, against each way in which they travel](row-placement.md)
 - [The join table](hash-join.md)
 - [One join table for all lanes](shared-join-table.md)
 - [Lookup joins, array tables and chains](lookup-joins.md)

@@ -144,4 +144,4 @@ Only `DiskFailureTest` requires less than before.
 `QueryRestartTest.onlyQueryFailsAfterTwoCrashesOfAnyCause` asserted the symptom of bug 93, and is an expected failure again. That change is the reviewer's own.
 `queryEndsAfterTwoCrashesOfWorkersThatReturn` has the same input, and still checks the SQLSTATE.
 Since the fix of bug 2308, also the reviewer's, `repeatableSampleIsEqualOnEveryPlanAndReplica` has the same assertions, but no longer depends on row addresses.
-Only the samples without `REPEATABLE` in its class do.
+Only the samples without `REPEATABLE` in its class do. Another model read both changes, and found them as strict.
