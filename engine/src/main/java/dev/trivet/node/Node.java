@@ -242,7 +242,6 @@ public final class Node implements AutoCloseable {
     opened.setProbeInterval(
         config.timing().failureTimeout().dividedBy(PROBE_TICKS_PER_FAILURE_TIMEOUT));
     opened.registerOnEventLoop(NodeMessages.Ping.class, _ -> true);
-    opened.registerOnEventLoop(ReadClock.class, _ -> clock.getEpochMicros());
     config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
     return opened;
   }

@@ -75,7 +75,9 @@ public final class SpaceGuard {
       if (space.computeShortageBytes(MIN_FREE_FRACTION) + bytes <= 0) {
         return;
       }
-      if (clock.getSecondsSince(startNanos) > RELEASE_TIMEOUT.toSeconds()
+      // The leader releases nothing for a worker that lacks a disk.
+      if (!space.hasAllDisks()
+          || clock.getSecondsSince(startNanos) > RELEASE_TIMEOUT.toSeconds()
           || !reportLowSpace(inventory)) {
         long waitNanos = Math.max(POLL_INTERVAL.toNanos(), clock.getNanoTime() - startNanos);
         retryNanos = clock.getNanoTime() + RETRY_DELAY_RATIO * waitNanos;

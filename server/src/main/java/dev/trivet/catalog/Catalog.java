@@ -33,9 +33,6 @@ public interface Catalog {
   /** Returns the {@link CatalogHistory id offset} of the entries that this process commits. */
   long getIdOffset();
 
-  /** Returns the time that a commit would get from the clock, in microseconds since 1970 UTC. */
-  long getEpochMicros();
-
   /** Returns this coordinator's copy, which may be behind and holds no lease. */
   CatalogState getLocalState();
 }

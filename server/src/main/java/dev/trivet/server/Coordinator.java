@@ -13,7 +13,6 @@ import dev.trivet.coordinator.maintenance.LeaderLinkMonitor;
 import dev.trivet.coordinator.maintenance.LegacyDirectoryVerifier;
 import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.maintenance.RollbackGuard;
-import dev.trivet.coordinator.membership.ClusterClock;
 import dev.trivet.coordinator.membership.CoordinatorLease;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
@@ -43,7 +42,6 @@ import dev.trivet.web.WebServer;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** A running coordinator: a member of the catalog that serves clients. Several can share a JVM. */
 public final class Coordinator implements AutoCloseable {
@@ -67,21 +65,12 @@ public final class Coordinator implements AutoCloseable {
             .getMembership();
     stalls =
         node.addService(new StallDetector(transport, membership, config.timing().failureTimeout()));
-    ClusterClock clusterClock =
-        node.addService(
-            new ClusterClock(
-                transport,
-                node.getClock(),
-                () ->
-                    Stream.concat(
-                        config.getCoordinatorIds().stream(),
-                        membership.getUpWorkers().stream().map(WorkerStatus::getNodeId))));
     catalog =
         node.addService(
             new RaftCatalog(
                 transport,
                 node.getDisks().getFirst(),
-                clusterClock,
+                node.getClock(),
                 config.getCoordinatorIds(),
                 config.timing().failureTimeout()));
     rollbackGuard = node.addService(new RollbackGuard(node, catalog, membership));

@@ -86,7 +86,6 @@ public final class CatalogSizeLimit {
           Change.DropUser _,
           Change.TruncateTable _,
           Change.DeleteRows _,
-          Change.WithdrawLabel _,
           Change.ReleaseHistory _,
           Change.Require _,
           Change.RequireEpoch _,

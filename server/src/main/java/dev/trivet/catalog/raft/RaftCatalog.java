@@ -160,11 +160,6 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
-  public long getEpochMicros() {
-    return clock.getEpochMicros();
-  }
-
-  @Override
   public long getIdOffset() {
     return idOffset;
   }

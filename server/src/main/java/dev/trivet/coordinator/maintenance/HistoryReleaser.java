@@ -8,6 +8,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Clock;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -15,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Commits a round's {@link ReleasePlan}. The next round deletes the files. */
-record HistoryReleaser(Catalog catalog) {
+record HistoryReleaser(Catalog catalog, Clock clock) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryReleaser.class);
 
   /**
@@ -33,7 +34,7 @@ record HistoryReleaser(Catalog catalog) {
     Set<Long> pinnedIds =
         leases.loads().stream().map(SnapshotLeases.LeasedLoad::loadId).collect(Collectors.toSet());
     ReleasePlan plan =
-        new ReleasePlan(state, catalog.getEpochMicros(), inventory.replies(), pinnedIds, workers);
+        new ReleasePlan(state, clock.getEpochMicros(), inventory.replies(), pinnedIds, workers);
     List<Change> changes = plan.createChanges();
     if (changes.isEmpty()) {
       return false;

@@ -163,12 +163,13 @@ final class ReleasePlan {
 
   /**
    * Files that are neither retained nor {@code isUsed} count as free, because a round deletes them.
-   * So do damaged files.
+   * So do damaged files. A worker that lacks a disk causes no release: repair fills its other
+   * disks, and a mount may end that shortage.
    */
   private void freeSpace(String nodeId, Inventory inventory, LongPredicate isUsed) {
     TableSpace space = inventory.space();
     double missingBytes = space.computeShortageBytes(MIN_FREE_FRACTION) - space.damagedBytes();
-    if (missingBytes <= 0) {
+    if (missingBytes <= 0 || !space.hasAllDisks()) {
       return;
     }
     Map<Long, Long> unusedBytes =

@@ -10,6 +10,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableHistory;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
 import dev.trivet.storage.table.StoredColumns;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,11 +32,13 @@ public final class PastTables implements AutoCloseable {
 
   private final Transactions transactions;
   private final Catalog catalog;
+  private final Clock clock;
   private final Map<Key, Version> versions = new HashMap<>();
 
-  PastTables(Transactions transactions) {
+  PastTables(Transactions transactions, Clock clock) {
     this.transactions = transactions;
     catalog = transactions.getCatalog();
+    this.clock = clock;
   }
 
   /** Returns the latest committed state, which has every entry up to {@code micros}. */
@@ -130,7 +133,7 @@ public final class PastTables implements AutoCloseable {
     if (micros <= catalog.getLocalState().retention().commitMicros()) {
       return;
     }
-    if (micros > catalog.getEpochMicros()) {
+    if (micros > clock.getEpochMicros()) {
       throw new TrivetException(
           SqlState.INVALID_PARAMETER_VALUE,
           "the time %s is in the future".formatted(Retention.toInstant(micros)));
@@ -142,7 +145,7 @@ public final class PastTables implements AutoCloseable {
     long startMicros =
         Math.max(
             state.retention().getStartMicros(seen.id()),
-            Retention.computeExpiryMicros(state, catalog.getEpochMicros()));
+            Retention.computeExpiryMicros(state, clock.getEpochMicros()));
     if (micros < startMicros) {
       throw new TrivetException(
           SqlState.SNAPSHOT_TOO_OLD,

@@ -201,7 +201,7 @@ public final class Transactions {
   }
 
   public PastTables createPastTables() {
-    return new PastTables(this);
+    return new PastTables(this, clock);
   }
 
   public TemporarySchemas getTemporarySchemas() {

@@ -174,6 +174,29 @@ class ReleasePlanTest {
     assertThat(listDroppedIds()).containsExactly(15L, 14L, 13L, 12L, 1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void fullWorkerCausesAReleaseOnlyIfItHasAllDisks(boolean hasAllDisks) {
+    lastLoadId = CatalogHistory.MIN_ID_OFFSET;
+    dropTableOf(OTHER_OWNER_ID, 10, 1);
+    LoadInventory load =
+        new LoadInventory(
+            lastLoadId,
+            BucketSet.of(IntStream.of(0)),
+            BucketSet.of(IntStream.empty()),
+            false,
+            false,
+            100,
+            List.of());
+    TableSpace space = new TableSpace(0, 1000, 0, hasAllDisks);
+    Inventory inventory =
+        new Inventory(List.of(load), List.of(), state.history(), 0, space, 0, Set.of());
+
+    commitPlan(createPlan(Map.of("a", inventory)));
+
+    assertThat(listDroppedIds()).hasSize(hasAllDisks ? 0 : 1);
+  }
+
   private void releaseHistory(long memoryBytes) {
     commitPlan(
         createPlan(
