@@ -31,4 +31,5 @@ its other disks. `LegacyDirectoryTest.equalLoadsBesideAnUnexplainedOneKeepTheirF
 **Limit.** One case has [no evidence](../disk-identity.md#where-no-evidence-exists). A directory that is too full to store `missing-sections` is refused only while the
 catalog assigns those sections to the worker.
 
-**Test.** `UpgradeMountTest`. Its cases for the three grounds failed before the fix.
+**Test.** `UpgradeMountTest`. Its cases for the three grounds failed before the fix. The case without evidence is open:
+`UpgradeDiskEvidenceTest.loadAvoidsAMountPointWhoseAbsentDiskHasNoSection` is an expected failure. The cost is [bug 2319](bug-2319-one-missing-section-refuses-all-disks.md).

@@ -20,4 +20,7 @@ duplicate does not oust the original. It also accepts whichever process it finds
 **What remained.** Two replaced processes are a quorum, and served until a node had refused them. To them it looks like the
 loss of the third coordinator, but also of all workers. [The third witness](../third-witness.md) uses that, and ends both limits above.
 
-**Test.** `ReplacedCoordinatorTest`.
+**Open.** Successors do not wait for the lease of their predecessors, so an isolated old pair answers for up to 12 s more. It accepts logins
+without a lease. No fix was built: the [options](../third-witness.md#options) delay every restart, or lock out the operator.
+
+**Test.** `ReplacedCoordinatorTest`. The expected failures are `LeaseOverlapTest` and `ReplacedPairTest.oldPairRefusesADroppedUser`.

@@ -18,5 +18,9 @@ coordinators in order to rejoin.
 **What remained.** A node whose name server was down or out of date still admitted the old process at the configured address.
 With [the third witness](../third-witness.md), a replacement is permanent.
 
+**Open.** It is not permanent if the successor's clock shows a time before its predecessor's start, because the incarnations order the processes.
+No fix was built. `SuccessorClockTest` is an expected failure. For the rest of a lease, see
+[bug 510](bug-510-replaced-coordinator-votes.md).
+
 **Test.** `NodeIdentityTest.dialUsesTheResultOfItsOwnLookup` and
 `ReplacedCoordinatorTest.readmittedProcessAbstainsUntilAllOthersHaveAnswered`.

@@ -4,6 +4,7 @@ import dev.trivet.catalog.Change;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.node.DiskIdFile;
 import dev.trivet.node.DiskMessages.DiskStatus;
 import dev.trivet.node.DiskMessages.GetDiskStatus;
 import dev.trivet.pgwire.SqlClient;
@@ -99,6 +100,28 @@ abstract class MountFixture extends LoadFixture {
         .getCatalog()
         .commitChanges(
             WORKER_IDS.stream().map(id -> new Change.RecordDisks(id, List.of())).toList());
+  }
+
+  void removeDiskIds() throws IOException {
+    stopWorkers();
+    deleteDiskRecords();
+    for (String workerId : WORKER_IDS) {
+      for (Path root : cluster.getConfig(workerId).dataDirectories()) {
+        Files.delete(root.resolve(DiskIdFile.FILE_NAME));
+      }
+    }
+  }
+
+  void unmountDisks() throws IOException {
+    for (Path mountPoint : listMountPoints()) {
+      unmountDisk(mountPoint);
+    }
+  }
+
+  /** The earlier release has also started below {@code mountPoint}. */
+  static void unmountDisk(Path mountPoint) throws IOException {
+    mountFileSystem(mountPoint, PARENT);
+    Files.copy(mountPoint.resolveSibling(DISK + "/node.toml"), mountPoint.resolve("node.toml"));
   }
 
   Membership getMembership() {

@@ -3,7 +3,6 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.disk.Disk;
-import dev.trivet.node.DiskIdFile;
 import dev.trivet.storage.file.RecordFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -126,28 +125,6 @@ class UpgradeMountTest extends MountFixture {
     startWithMountedDisks(diskCounts);
     insertRows();
     removeDiskIds();
-  }
-
-  private void removeDiskIds() throws IOException {
-    stopWorkers();
-    deleteDiskRecords();
-    for (String workerId : WORKER_IDS) {
-      for (Path root : cluster.getConfig(workerId).dataDirectories()) {
-        Files.delete(root.resolve(DiskIdFile.FILE_NAME));
-      }
-    }
-  }
-
-  private void unmountDisks() throws IOException {
-    for (Path mountPoint : listMountPoints()) {
-      unmountDisk(mountPoint);
-    }
-  }
-
-  /** The earlier release has also started below {@code mountPoint}. */
-  private static void unmountDisk(Path mountPoint) throws IOException {
-    mountFileSystem(mountPoint, PARENT);
-    Files.copy(mountPoint.resolveSibling(DISK + "/node.toml"), mountPoint.resolve("node.toml"));
   }
 
   private void writeWorkerMounts() throws IOException {
