@@ -33,7 +33,7 @@ class ReplacedPairTest extends LoadFixture {
     }
 
     openSnapshot(COORDINATOR).close();
-    String url = cluster.getJdbcUrl().split("\\?", 2)[0];
+    String url = splitUrl(cluster)[0];
     Throwable error =
         catchThrowable(
             () -> DriverManager.getConnection(url, "analyst", "secret-password").close());
@@ -41,8 +41,15 @@ class ReplacedPairTest extends LoadFixture {
     ExpectedFailure.assertBugShows(510, "not to be null", () -> assertThat(error).isNotNull());
   }
 
-  private static void executeSql(InProcessCluster target, String sql) throws SQLException {
-    try (Connection connection = target.connect()) {
+  /** Returns the address and the credentials. */
+  private static String[] splitUrl(InProcessCluster target) {
+    return target.getJdbcUrl().split("\\?", 2);
+  }
+
+  /** The successors' catalog has the administrator's password of the old cluster. */
+  private void executeSql(InProcessCluster target, String sql) throws SQLException {
+    String url = splitUrl(target)[0] + "?" + splitUrl(cluster)[1];
+    try (Connection connection = DriverManager.getConnection(url)) {
       Jdbc.execute(connection, sql);
     }
   }

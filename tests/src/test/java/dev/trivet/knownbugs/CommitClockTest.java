@@ -2,11 +2,11 @@ package dev.trivet.knownbugs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.catalog.CatalogHistory;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.User;
+import dev.trivet.storage.table.CatalogHistory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
