@@ -61,6 +61,9 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   /** The disks whose record is from before this start, or before their last absence. */
   private final Set<Disk> unconfirmedDisks = new HashSet<>();
 
+  /** The directory at which this process has last accepted each disk id. */
+  private final Map<Long, Disk> acceptedDisksById = new HashMap<>();
+
   private final AtomicBoolean isCheckDue = new AtomicBoolean(true);
   private volatile Verdicts verdicts = new Verdicts(Map.of(), Map.of());
   private volatile Runnable changeListener = () -> {};
@@ -212,6 +215,11 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
       node.getRestartRequest().complete(null);
       return;
     }
+    if (hasMovedDisk(states)) {
+      // Storage finds the directory of each part only at a start.
+      node.getRestartRequest().complete(null);
+      return;
+    }
     CatalogReply reply = fetchKnownDisks(/* includesSections= */ false);
     KnownDisks known = reply.known.omitFutureConfirmations(nowMillis);
     checkFirstIds(states, known, next.refusals);
@@ -284,6 +292,19 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
         && !initialId.equals(readFileSystemId.apply(disk.getRoot()));
   }
 
+  /** Returns whether an accepted disk has left its directory, and is at another of the worker's. */
+  private boolean hasMovedDisk(Map<Disk, DirectoryState> states) {
+    for (DirectoryState state : states.values()) {
+      long diskId = state.observed().diskId();
+      Disk original = acceptedDisksById.get(diskId);
+      DirectoryState originalState = original == null ? null : states.get(original);
+      if (originalState != null && originalState.observed().diskId() != diskId) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Adds the unreadable directories to {@code refusals}, and returns the states of the others. */
   private Map<Disk, DirectoryState> readStates(Map<Path, String> refusals) {
     Map<Disk, DirectoryState> states = new HashMap<>();
@@ -346,6 +367,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
       // A full disk is recognized by its file system until a later check stores the id.
       LOG.warn("could not store the disk's id and owner: {}", e.getMessage());
     }
+    acceptedDisksById.put(diskId, disk);
     long confirmedMillis =
         Optional.ofNullable(verdicts.accepted.get(disk.getRoot()))
             .filter(_ -> !unconfirmedDisks.contains(disk))
