@@ -11,4 +11,4 @@
 **Test.** `ReleasePlanTest.fullWorkerCausesAReleaseOnlyIfItHasAllDisks`.
 
 **Cost.** Such a worker can stay full, and its repair incomplete, until the disk is mounted or replaced, the retained data expires, or
-`trivet.retention` is lowered. Other workers that run short of space, also as its substitutes, still cause a release.
+`trivet.retention` is lowered. Other workers that run short of space, also as its substitutes, still cause a release ([bug 2560](bug-2560-substitutes-displace-undo-data.md)).
