@@ -343,7 +343,7 @@ public final class AccessControl {
     }
   }
 
-  private static CatalogObject removeGrants(CatalogObject object) {
+  static CatalogObject removeGrants(CatalogObject object) {
     return object.withProperties(
         ObjectProperties.of(object.properties().schemaId(), ObjectIds.NONE));
   }

@@ -167,6 +167,10 @@ public final class CachedQuery {
   }
 
   private Optional<QueryResult> runFromStates() {
+    if (query.isConfidential()) {
+      // Whether a state fits, and whether its plan fails, depends on rows that a view hides.
+      return Optional.empty();
+    }
     List<CachedState> states = List.of();
     try {
       states = chooseStates();

@@ -68,6 +68,10 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           DELETE FROM @b.orders | REVOKE USAGE ON SCHEMA @b FROM @user | SELECT 1
           INSERT INTO orders VALUES (3) | REVOKE USAGE ON SCHEMA @a FROM @user | SELECT 1
           CREATE TABLE copy AS TABLE secrets | REVOKE SELECT ON secrets FROM @user | SELECT 1
+          CREATE TABLE copy AS TABLE secrets | REVOKE SELECT ON secrets FROM @user; DROP TABLE secrets CASCADE | SELECT 1
+          CREATE TABLE copy AS TABLE secret_view | REVOKE SELECT ON secret_view FROM @user; DROP VIEW secret_view | SELECT 1
+          INSERT INTO orders VALUES (3) | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          DELETE FROM orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           CREATE TEMP TABLE copy AS TABLE secrets | REVOKE SELECT ON secrets FROM @user | SELECT 1
           CREATE VIEW own AS TABLE secrets; INSERT INTO archive TABLE own | REVOKE SELECT ON secrets FROM @user | SELECT 1
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders; INSERT INTO @b.orders VALUES (9, 9) | UNDROP TABLE @b.orders; ALTER TABLE @b.orders DROP id; DROP TABLE @b.orders | SELECT 1
@@ -97,6 +101,9 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           TABLE orders | DROP TABLE @a.orders CASCADE | INSERT INTO archive TABLE orders
           TABLE secrets | REVOKE SELECT ON secrets FROM @user | TRUNCATE orders
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders | TRUNCATE orders | DELETE FROM @b.orders
+          CREATE TABLE copy AS TABLE secret_view | DROP VIEW secret_view | SELECT 1
+          CREATE TABLE copy AS TABLE secrets | REVOKE SELECT ON secret_view FROM @user; DROP TABLE secrets CASCADE | SELECT 1
+          TABLE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           ALTER TABLE orders RENAME TO old | DROP VIEW order_view | SELECT 1
           DROP TABLE orders CASCADE | DROP VIEW order_view | SELECT 1
           DROP TABLE orders CASCADE | ALTER VIEW order_view RENAME TO old | SELECT 1
@@ -108,6 +115,34 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
     executeSql(client, concurrentSql);
     executeSql(user, lastSql + "; INSERT INTO @b.orders VALUES (9); COMMIT");
     client.assertRows(addPrefix("SELECT max(id) FROM @b.orders"), "9");
+  }
+
+  @Test
+  void refusesSchemaRenameAfterAConcurrentLoad() throws SQLException {
+    executeSql(client, "BEGIN; CREATE TABLE @b.copy AS TABLE @a.orders");
+    executeSql(user, "INSERT INTO @a.orders VALUES (3)");
+    client.assertError(addPrefix("ALTER SCHEMA @a RENAME TO @old; COMMIT"), "40001", "rows");
+    client.execute("ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE @a.stage (id int) | INSERT INTO @a.stage VALUES (2)
+          SELECT 1 | CREATE TABLE @a.stage AS SELECT 2 AS id
+          """)
+  void refusesTruncationAfterAQueryOfADroppedTableOfItsName(String setupSql, String concurrentSql)
+      throws SQLException {
+    executeSql(user, "CREATE TABLE @a.stage AS SELECT 1 AS id");
+    String pastTime = client.selectRows("SELECT now()").getFirst();
+    executeSql(user, "DROP TABLE @a.stage; " + setupSql);
+    executeSql(client, "BEGIN");
+    client.assertRows("SELECT * FROM stage FOR SYSTEM_TIME AS OF '%s'".formatted(pastTime), "1");
+    executeSql(user, concurrentSql);
+    client.assertError("TRUNCATE stage; COMMIT", "40001");
+    client.execute("ROLLBACK");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.trivet.session;
 
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.io.IOException;
@@ -26,6 +27,17 @@ class LabelChecksumTest extends SqlClientTestBase {
     copyRows("(id, status)", "1,new");
     executeSql(client, SET_LABEL + "INSERT INTO @ VALUES (1, DEFAULT)");
     client.assertRows("TABLE " + name, "1|new");
+  }
+
+  @Test
+  void distinguishesNullFromTheDefaultOfAnAddedColumn() throws SQLException {
+    executeSql(client, "CREATE TABLE @ (id int)");
+    executeSql(client, SET_LABEL + "INSERT INTO @ VALUES (1)");
+    executeSql(client, "ALTER TABLE @ ADD quantity int DEFAULT 4");
+    ExpectedFailure.assertBugShows(
+        2623,
+        "error 42710.*not to be null",
+        () -> assertError(client, SET_LABEL + "INSERT INTO @ VALUES (1, NULL)", "42710"));
   }
 
   @Test

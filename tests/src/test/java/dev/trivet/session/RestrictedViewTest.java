@@ -98,6 +98,25 @@ class RestrictedViewTest extends SqlClientTestBase {
   }
 
   @Test
+  void reuseMethodDoesNotDependOnAnOmittedRow() throws SQLException {
+    reader.execute("SET trivet.result_cache = on; CREATE TABLE own AS SELECT 1 AS salary");
+    String query = "SELECT count(*) FROM joined JOIN own USING (salary)";
+    reader.execute("CREATE MATERIALIZED VIEW probe AS " + query);
+    for (int rowCount = 2; rowCount <= 4; rowCount++) {
+      reader.execute("INSERT INTO own VALUES (1)");
+      reader.assertRows(query, String.valueOf(rowCount));
+    }
+    reader.execute("REFRESH MATERIALIZED VIEW probe");
+
+    reader.assertRows("TABLE probe", "4");
+    reader.assertRows(
+        "SELECT DISTINCT result_cache FROM system.queries WHERE query = '%s'".formatted(query),
+        "miss");
+    reader.assertRows(
+        "SELECT refresh_method FROM system.tables WHERE refresh_method IS NOT NULL", "full");
+  }
+
+  @Test
   void planIsVisibleIfTheViewOmitsNothingThatTheReaderMayNotRead() throws SQLException {
     assertThat(String.join("", reader.selectRows("EXPLAIN TABLE projected"))).contains("employees");
     client.execute("GRANT SELECT ON employees TO " + name);

@@ -5,6 +5,7 @@ import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.RestorePlan;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
@@ -98,6 +99,14 @@ public final class ObjectChanges {
     requireViewAndDependents(view);
     readSet.requireReadRelation(RelationKeys.createKey(schemaId, newName));
     editObjects(List.of(new ObjectEdit.RenameView(view.id(), schemaId, newName)));
+  }
+
+  /** Conflicts as a rename of each table does, because a copy of the schema may take its name. */
+  public void renameSchema(Schema schema, String newName) {
+    readSet.getStatementState().tables().values().stream()
+        .filter(table -> table.getSchemaId() == schema.id())
+        .forEach(table -> readSet.requireRows(table.id()));
+    editObjects(List.of(new ObjectEdit.RenameSchema(schema.id(), schema.name(), newName)));
   }
 
   public void editObjects(List<? extends ObjectEdit> edits) {

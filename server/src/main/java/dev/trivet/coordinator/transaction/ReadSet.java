@@ -6,6 +6,7 @@ import dev.trivet.catalog.KeyConstraint;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.PrivilegeUses;
 import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.StoredRelation;
@@ -44,6 +45,8 @@ final class ReadSet {
 
   private final ResolvedNames resolvedNames = new ResolvedNames();
 
+  private final PrivilegeUses privilegeUses = new PrivilegeUses();
+
   private boolean includesConcurrentRows;
   private CatalogState statementState = CatalogState.EMPTY;
 
@@ -75,7 +78,10 @@ final class ReadSet {
   }
 
   void addPrecondition(Precondition precondition) {
-    preconditions.add(precondition);
+    if (preconditions.add(precondition)
+        && precondition instanceof Precondition.RetainedPrivilege privilege) {
+      privilegeUses.recordUse(privilege, statementState);
+    }
   }
 
   Optional<Precondition> requireDefinition(long tableId) {
@@ -97,7 +103,11 @@ final class ReadSet {
    */
   void recordReads(Collection<Long> relationIds, CatalogState visibleState) {
     // FOR SYSTEM_TIME AS OF also reads dropped tables, which visibleState lacks.
-    relationIds.forEach(id -> firstReadVersions.putIfAbsent(id, statementState.version()));
+    for (long relationId : relationIds) {
+      firstReadVersions.putIfAbsent(relationId, statementState.version());
+      Optional.ofNullable(statementState.retention().getHistory(relationId).dropped())
+          .ifPresent(dropped -> recordRelation(dropped.table().getKey()));
+    }
     for (StoredRelation source : collectSources(relationIds, visibleState)) {
       firstReadVersions.putIfAbsent(source.id(), statementState.version());
       statementState
@@ -155,6 +165,15 @@ final class ReadSet {
               requireReadRelation(name);
               preconditions.add(new Precondition.SameRows(name, version));
             });
+  }
+
+  /** Requires that the table's schema keeps its name, which a copy of the schema could take. */
+  void requireSchemaName(long tableId) {
+    findCommittedKey(tableId)
+        .flatMap(this::findSchema)
+        .filter(schema -> !schema.isTemporary())
+        .ifPresent(
+            schema -> preconditions.add(new Precondition.SameSchema(schema.name(), schema.id())));
   }
 
   void includeConcurrentRows(boolean isIncluded) {
@@ -229,6 +248,7 @@ final class ReadSet {
     streamPreconditions()
         .filter(Precondition.RetainedRights.class::isInstance)
         .forEach(fact -> fact.checkState(latest));
+    privilegeUses.checkDroppedObjects(latest);
     return new Change.Require(
         streamPreconditions()
             .flatMap(fact -> fact.listStoredForms(latest).stream())

@@ -1,11 +1,9 @@
 package dev.trivet.session.definition;
 
-import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.ast.Statement;
-import java.util.List;
 
 /** ALTER SCHEMA with RENAME TO. */
 public record RenameSchemaHandler(Statement.RenameSchema rename) implements DefinitionHandler {
@@ -19,9 +17,6 @@ public record RenameSchemaHandler(Statement.RenameSchema rename) implements Defi
     Schema schema = context.getResolver().getSchema(rename.name());
     context.getAccess().checkPrivilege(schema, Privilege.OWN);
     CreateSchemaHandler.checkNewName(rename.newName(), context);
-    transaction
-        .getObjectChanges()
-        .editObjects(
-            List.of(new ObjectEdit.RenameSchema(schema.id(), schema.name(), rename.newName())));
+    transaction.getObjectChanges().renameSchema(schema, rename.newName());
   }
 }

@@ -89,6 +89,10 @@ final class ViewRefresh {
         .allMatch(PlanProperties::isOperatorRepeatable)) {
       states.add(new State(fingerprint, watermarks, view.id()));
     }
+    if (query.isConfidential()) {
+      // The method and the size of a state would depend on rows that a view hides.
+      return loadView(query, snapshot.getState());
+    }
     List<MergeablePlan> subplans =
         MergeablePlan.findAll(
             plan,

@@ -40,6 +40,13 @@ record PastTableBinder(BindContext context) {
     OptionalLong micros = evaluateTime(item.time());
     Optional<OtherTable> other = findOtherTable(item.name(), micros);
     Table table = other.map(OtherTable::table).orElseGet(() -> getCurrentTable(item.name()));
+    if (other.isPresent()) {
+      // A later TRUNCATE or DROP of this name affects the table that has the name now.
+      context
+          .getResolver()
+          .findRelation(item.name())
+          .ifPresent(current -> context.addReadRelation(current.id()));
+    }
     context
         .getRelationUses()
         .add(
