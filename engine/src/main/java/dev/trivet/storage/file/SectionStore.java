@@ -93,7 +93,11 @@ public final class SectionStore {
     }
 
     void putSection(Section section) {
-      sections.put(section.bucket(), section);
+      Section superseded = sections.put(section.bucket(), section);
+      if (superseded != null && superseded.file().fileId() != section.file().fileId()) {
+        // Its file may stay for other sections, and then only a check frees its space.
+        uncheckedFileIds.add(superseded.file().fileId());
+      }
       corruptBuckets.remove(section.bucket());
     }
 

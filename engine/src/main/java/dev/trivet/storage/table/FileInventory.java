@@ -9,7 +9,8 @@ import java.util.Map;
  *
  * @param buckets those of its live sections
  * @param sectionBytes the size of each, in the order of {@code buckets}
- * @param needsCheck whether an earlier process may have left work for the {@code FileRewriter}
+ * @param needsCheck whether an earlier process or a repair may have left work for the {@code
+ *     FileRewriter}
  */
 public record FileInventory(BucketSet buckets, long[] sectionBytes, boolean needsCheck) {
   public long getLiveBytes() {

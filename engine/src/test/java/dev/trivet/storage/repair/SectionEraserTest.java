@@ -110,6 +110,31 @@ class SectionEraserTest {
   }
 
   @Test
+  void checkFreesSectionThatARepairHasSuperseded() throws IOException {
+    long allocatedBytes = measureAllocatedBytes("a");
+    Path part = cluster.listFiles("a").getFirst();
+    byte[] partBytes = Files.readAllBytes(part);
+    partBytes[partBytes.length / 2] ^= 1;
+    Files.write(part, partBytes);
+    restartNode();
+    assertExactRows(cluster.scanRows("a", scan));
+    List<SectionSource> sources =
+        getInventory().suspectBuckets().stream()
+            .mapToObj(bucket -> new SectionSource(bucket, List.of("b")))
+            .toList();
+    assertThat(sources).hasSize(1);
+    cluster.getNode("a").disks().forEach(disk -> disk.setFault(DiskFault.NONE));
+    cluster.call("a", new CopySections(load.loadId(), sources));
+    assertThat(getInventory().files()).filteredOn(FileInventory::needsCheck).hasSize(1);
+
+    cluster.call("a", new CheckFiles(cluster.beginRound("a"), List.of(load.loadId())));
+    awaitAllocatedBytes("a", allocatedBytes * 9 / 8);
+    cluster.stopNode("b");
+    restartNode();
+    assertExactRows(cluster.scanRows("a", scan));
+  }
+
+  @Test
   void openScanReadsErasedSectionsFromTheOtherReplica() throws IOException {
     // The read-ahead of node b is too small for the load.
     cluster.getNode("b").disks().forEach(disk -> disk.setMaxFreeBytes(0));
