@@ -142,7 +142,7 @@ public final class Load {
   /** The second step of {@link #finish}. */
   public void stageRows(WriteSummary summary) {
     updateStoredLoad();
-    definition.onFinish().accept(this, summary.statistics().withSections(replicas.getSections()));
+    definition.onFinish().accept(this, summary.statistics().withSections(replicas.takeSections()));
   }
 
   /** Replaces the copies that their workers do not confirm. */

@@ -161,9 +161,14 @@ public final class LoadReplicas {
     return sections.keySet().stream().flatMap(bucket -> replicas.get(bucket).stream());
   }
 
-  /** Returns one replica of each section, and the domains of all their rows. */
-  SealedSections getSections() {
-    return new SealedSections(List.copyOf(sections.values()), domains);
+  /**
+   * Returns one replica of each section, and the domains of all their rows. Call it once: it
+   * releases the domains, which would stay on the heap outside any budget until the commit.
+   */
+  SealedSections takeSections() {
+    SealedSections sealed = new SealedSections(List.copyOf(sections.values()), domains);
+    domains = List.of();
+    return sealed;
   }
 
   /** Has each replica that received all its rows seal them; each checks its own row counts. */
