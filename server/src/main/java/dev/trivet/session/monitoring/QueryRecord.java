@@ -88,7 +88,11 @@ public final class QueryRecord {
     hasStoreCredentials = SecretMarkers.hasStoreCredentials(text);
     if (statement.takesSecrets() || hasStoreCredentials) {
       text = truncateText(statement.maskStrings());
-      maskedText = statement.takesSecrets() ? text : null;
+    }
+    if (statement.takesSecrets()) {
+      // A misquoted credential is not in a string.
+      text = SecretMarkers.cutCredentialValue(text);
+      maskedText = text;
     }
   }
 
@@ -226,7 +230,8 @@ public final class QueryRecord {
       if (error.getSqlState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         rowCount = 0;
       }
-      String message = truncateText(error.getMessage());
+      // An error can quote an argument that has swallowed the credentials after it.
+      String message = SecretMarkers.cutCredentialValue(truncateText(error.getMessage()));
       Optional<String> prefix =
           mayRevealSecret(error) ? SecretMarkers.cutBeforeSecret(fullText) : Optional.empty();
       if (prefix.isPresent()) {

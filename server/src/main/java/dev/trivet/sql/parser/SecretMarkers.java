@@ -16,12 +16,20 @@ public final class SecretMarkers {
               + STORE_MARKERS
               + "|session_token|password|\\bidentified|\\b(create|alter|replace)(\\s++(user|role|login)|(?=\\s*+(/\\*|--))))\\b",
           Pattern.CASE_INSENSITIVE);
+  private static final Pattern CREDENTIAL_ASSIGNMENT =
+      Pattern.compile("(secret_access_key|session_token)\"?\\s*+=", Pattern.CASE_INSENSITIVE);
 
   private SecretMarkers() {}
 
   /** Returns whether {@code text} may have the credentials of an object store. */
   public static boolean hasStoreCredentials(CharSequence text) {
     return STORE_MARKER.matcher(text).find();
+  }
+
+  /** Returns {@code text} without the value of its first credential and all that follows it. */
+  public static String cutCredentialValue(String text) {
+    Matcher assignment = CREDENTIAL_ASSIGNMENT.matcher(text);
+    return assignment.find() ? text.substring(0, assignment.end()) + " [redacted]" : text;
   }
 
   /** Returns {@code text} up to its first marker of credentials or of a password, if it has one. */
