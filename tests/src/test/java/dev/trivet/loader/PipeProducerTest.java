@@ -20,7 +20,7 @@ class PipeProducerTest extends LoadTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"kill -9 $BASHPID", "exit 2"})
+  @ValueSource(strings = {"kill -9 $BASHPID", "exit 2", "exit 141"})
   void refusesOutputOfFailedProducer(String failure) throws Exception {
     // The loader becomes the producer's parent and never reaps it, so any kernel has its status.
     assertThat(runPipeline("exec \"$@\" < <(echo id; seq 500000; " + failure + ")"))

@@ -29,6 +29,9 @@ final class PipeProducers implements AutoCloseable {
 
   private final List<WatchedProcess> producers = new ArrayList<>();
 
+  /** This process reads all their output, so another pipe has caused their SIGPIPE. */
+  private final List<WatchedProcess> directProducers = new ArrayList<>();
+
   /** Must precede the first read of standard input. */
   void watchPipeline() {
     watchWriters(readPipeName(ProcessHandle.current(), STANDARD_INPUT), new HashSet<>());
@@ -39,7 +42,7 @@ final class PipeProducers implements AutoCloseable {
     Instant deadline = Instant.now().plus(EXIT_TIMEOUT);
     for (WatchedProcess producer : producers) {
       int status = producer.awaitExitStatus(deadline).orElse(0);
-      if (status != 0 && status != SIGPIPE_STATUS) {
+      if (status != 0 && (status != SIGPIPE_STATUS || directProducers.contains(producer))) {
         throw new TrivetException(
             SqlState.BAD_COPY_FILE_FORMAT,
             "standard input may be incomplete, because %s in its pipeline ended with exit status %d; if that status is no failure, write (COMMAND || true)"
@@ -58,10 +61,14 @@ final class PipeProducers implements AutoCloseable {
     if (pipeName.isEmpty() || !visitedPipeNames.add(pipeName)) {
       return;
     }
+    boolean isDirect = visitedPipeNames.size() == 1;
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
       if (readPipeName(process, STANDARD_OUTPUT).equals(pipeName)
           && !inheritsPipe(process, STANDARD_OUTPUT)) {
         producers.add(new WatchedProcess(process));
+        if (isDirect) {
+          directProducers.add(producers.getLast());
+        }
         if (!inheritsPipe(process, STANDARD_INPUT)) {
           watchWriters(readPipeName(process, STANDARD_INPUT), visitedPipeNames);
         }
