@@ -2,6 +2,7 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.SQLException;
 import java.util.List;
@@ -35,6 +36,25 @@ class RepeatableSampleTest extends ClusterFixture {
               client.selectRows(
                   "SELECT id FROM keyed TABLESAMPLE BERNOULLI (10) REPEATABLE (1) WHERE amount < 1e9 AND ratio > 0 ORDER BY id"))
           .isEqualTo(expectedSamples.getFirst());
+    }
+  }
+
+  @Test
+  void sampleIsEqualAfterAChangeOfOtherColumns() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(
+          "CREATE TABLE t AS SELECT i AS id, i % 7 AS amount FROM generate_series(1, 400) i");
+      String query = "SELECT id FROM t TABLESAMPLE BERNOULLI (10) REPEATABLE (1) ORDER BY id";
+      List<String> expected = client.selectRows(query);
+
+      client.execute("ALTER TABLE t ADD note text");
+      assertThat(client.selectRows(query)).isEqualTo(expected);
+
+      client.execute("ALTER TABLE t DROP amount");
+      List<String> actual = client.selectRows(query);
+      ExpectedFailure.assertBugShows(
+          2682, "expected", () -> assertThat(actual).isEqualTo(expected));
     }
   }
 

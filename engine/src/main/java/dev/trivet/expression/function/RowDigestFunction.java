@@ -14,7 +14,7 @@ import java.util.Base64;
 /**
  * The internal function {@code digest_row}: the SHA-256 of its arguments' physical values. Unlike
  * equality, it distinguishes 0 from -0, and 1.0 from 1.00. Results are comparable only between
- * calls with the same argument types.
+ * calls with the same argument types, apart from trailing NULLs, which change nothing.
  */
 final class RowDigestFunction {
   private RowDigestFunction() {}
@@ -31,7 +31,11 @@ final class RowDigestFunction {
     MessageDigest digest = Digests.createSha256();
     ByteBuffer word = ByteBuffer.allocate(Long.BYTES);
     TimeSlice.chargeWork((long) Long.BYTES * row.getCount());
-    for (int index = 0; index < row.getCount(); index++) {
+    int count = row.getCount();
+    while (count > 0 && row.isNull(count - 1)) {
+      count--;
+    }
+    for (int index = 0; index < count; index++) {
       digest.update((byte) (row.isNull(index) ? 0 : 1));
       if (row.isNull(index)) {
         continue;
