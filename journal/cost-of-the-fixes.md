@@ -1,4 +1,6 @@
-# What the fixes since 259d100 cost
+# What the fixes cost
+
+## The fixes since 259d100
 
 `trivet benchmark queries --profile unthrottled-8 --scale-factor 10 --runs 3 --warmups 2`, keyed layout, on an otherwise
 idle machine with 32 AMD EPYC cores. The two commits alternated, each on a new cluster, and every answer was verified.
@@ -17,3 +19,21 @@ The same with `--profile siltmark-240 --scale-factor 30 --runs 1 --warmups 1`, o
 
 No cost shows. These runs do not cover spills on large workers, `COPY`, small commits, merges or large results.
 Each bug's file says what it should cost.
+
+## The fixes since ded4da57
+
+The first command above, with `TRIVET_AOT_CACHE=off`, on a machine with 32 AMD EPYC cores that ran nothing else. The commits alternated, each on a
+new cluster, and every answer was verified. Then `psql` sent 300 statements of each kind in turn. Other tenants of the host took much of the CPU during
+the first run of ded4da57, and a little during the first one of the fixes.
+
+| In three runs | ded4da57 | With the fixes |
+|---|---|---|
+| The 12 queries, geometric mean, s | 0.557, 0.251, 0.238 | 0.257, 0.242, 0.238 |
+| Load of 144M rows from Parquet, s | 49.4, 19.9, 19.2 | 23.1, 20.8, 19.5 |
+| `INSERT` of one row, ms | 23.9, 18.8, 19.6 | 19.7, 21.3, 20.8 |
+| `CREATE VIEW`, ms | 10.0, 8.3, 8.6 | 9.5, 12.8, 10.8 |
+| A small `SELECT`, ms | 5.6, 4.2, 4.9 | 4.0, 4.3, 3.5 |
+
+No cost shows for queries, and at most 5% for the load. A small commit takes 1 to 2 ms longer, and DDL 2 to 4 ms, which includes the syncs of
+[bug 2305](bugs/bug-2305-audit-rows-after-a-crash.md). The measured build lacks the later fixes of bugs 2620 to 2624, 2640, 2641, 2664, 2665 and 2680 to 2686.
+These runs do not cover 240 workers, the result cache, backups or `REPEATABLE` samples. Each bug's file has its own cost.
