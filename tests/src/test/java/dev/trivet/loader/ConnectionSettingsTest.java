@@ -49,6 +49,28 @@ class ConnectionSettingsTest extends LoadTestBase {
   }
 
   @ParameterizedTest
+  @CsvSource({"'', 09:00:00", "?options=-c%20timezone=UTC, 00:00:00"})
+  void loadComputesDefaultsInTheTimeZoneOfItsRole(String query, String expectedOffset)
+      throws Exception {
+    client.execute(
+        """
+        CREATE USER zoned_loader PASSWORD 'secret';
+        ALTER ROLE zoned_loader SET timezone = 'Asia/Tokyo';
+        ALTER ROLE zoned_loader SET application_name = 'a,TimeZone=UTC';
+        CREATE TABLE zoned (id int, instant timestamptz DEFAULT now(), local_time timestamp DEFAULT now());
+        GRANT INSERT ON zoned TO zoned_loader
+        """);
+    try {
+      String url = cluster.getUrl().replaceFirst("//[^@]*@", "//zoned_loader:secret@") + query;
+      runLoad(url, 0, "zoned", writeFile("zoned.csv", "id\n1\n"));
+      client.assertRows(
+          "SELECT (local_time - (instant AT TIME ZONE 'UTC'))::text FROM zoned", expectedOffset);
+    } finally {
+      client.execute("DROP TABLE zoned; DROP USER zoned_loader");
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "'', PGTZ, Asia/Tokyo, TimeZone, Asia/Tokyo",
     "'', PGTZ, default, TimeZone, UTC",

@@ -1,7 +1,9 @@
 package dev.trivet.loader;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -34,6 +36,21 @@ class CoordinatorWatchdogTest extends LoadTestBase {
       relay.isFrozen = true;
       relay.dropSessions();
       assertThatThrownBy(session::hasTable).hasMessageContaining("has not answered for 1 s");
+    }
+  }
+
+  /** Two probes must time out first, which takes at least 10 s on any machine. */
+  @Test
+  void callFailsSoonAfterTheTimeout() throws Exception {
+    try (Relay relay = new Relay();
+        LoadSession session = relay.openSession("")) {
+      relay.isFrozen = true;
+      relay.dropSessions();
+      long startNanos = System.nanoTime();
+      assertThatThrownBy(session::hasTable).hasMessageContaining("has not answered for 1 s");
+      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+      ExpectedFailure.assertBugShows(
+          2686, "to be less than", () -> assertThat(elapsed).isLessThan(Duration.ofSeconds(5)));
     }
   }
 

@@ -1,11 +1,16 @@
 package dev.trivet.loader;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class LoadCancelTest extends LoadTestBase {
@@ -30,5 +35,37 @@ class LoadCancelTest extends LoadTestBase {
     client.assertRows("SELECT count(*) FROM canceled", "0");
     loadFiles("canceled", file);
     client.assertRows("TABLE canceled", "1");
+  }
+
+  @Test
+  void loadWhoseRowsTheWorkersRefuseReportsItsCancellation() throws IOException, SQLException {
+    client.execute("CREATE TABLE refused (id int)");
+    Path file = writeFile("rows.csv", "id\n1\n");
+    LoadRequest request =
+        LoadRequest.of(cluster.getUrl() + "?application_name=refused", "refused", List.of(file));
+    Throwable error = catchThrowable(() -> loadAfterAction(request, this::cancelAndDiscardLoad));
+    client.assertRows("SELECT count(*) FROM refused", "0");
+    ExpectedFailure.assertBugShows(
+        2683,
+        "was sealed or aborted.*retry the load",
+        () -> assertThat(error).hasMessageContaining("canceling load"));
+  }
+
+  /** Also sends the request with which the collector tells the workers of the abort. */
+  private boolean cancelAndDiscardLoad() {
+    String loadId =
+        client
+            .selectRows("SELECT max(load_id) FROM system.loads WHERE table_name = 'refused'")
+            .getFirst();
+    client.assertRows(
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE application_name = 'refused'",
+        "t");
+    cluster
+        .getNode(cluster.waitForLeader())
+        .getTransport()
+        .callAll(cluster.getWorkerIds(), new DiscardStagedRows(List.of(Long.parseLong(loadId))))
+        .values()
+        .forEach(CompletableFuture::join);
+    return true;
   }
 }

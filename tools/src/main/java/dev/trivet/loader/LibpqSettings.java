@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
 
@@ -41,6 +42,11 @@ final class LibpqSettings {
 
   /** Marks a connectTimeout that has libpq's meaning. pgjdbc ignores this property. */
   static final String LOGIN_TIMEOUT = "connect_timeout";
+
+  /** Marks a session whose time zone the user has not chosen. pgjdbc ignores this property. */
+  static final String DEFAULT_TIME_ZONE = "default_time_zone";
+
+  private static final Pattern TIME_ZONE_OPTION = Pattern.compile("(?i)(?:-c\\s*|--)timezone=");
 
   private static final List<String> TLS_MODES = List.of("require", "verify-ca", "verify-full");
 
@@ -95,6 +101,9 @@ final class LibpqSettings {
         .equals(takeValue("load_balance_hosts", "PGLOADBALANCEHOSTS", properties, environment))) {
       properties.putIfAbsent(PGProperty.LOAD_BALANCE_HOSTS.getName(), "true");
     }
+    boolean hasTimeZone =
+        !getSessionValue("PGTZ", "", environment).isEmpty()
+            || TIME_ZONE_OPTION.matcher(properties.getOrDefault("options", "")).find();
     addSessionOptions(properties, environment, parameters.containsKey("options"));
     translateKeepalives(properties);
     for (String name : properties.keySet()) {
@@ -103,6 +112,9 @@ final class LibpqSettings {
           && !KeepaliveSocketFactory.PARAMETERS.contains(name)) {
         throw createUnsupported(name);
       }
+    }
+    if (!hasTimeZone) {
+      properties.put(DEFAULT_TIME_ZONE, "true");
     }
     String home = environment.getOrDefault("HOME", System.getProperty("user.home"));
     applyTlsDefaults(properties, Path.of(home, ".postgresql"));

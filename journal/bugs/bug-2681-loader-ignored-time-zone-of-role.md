@@ -1,0 +1,16 @@
+# Bug 2681: `trivet load` ignored the time zone of its role
+
+**Found by.** An independent tester, which is a model.
+
+**Symptom.** After `ALTER ROLE ... SET TimeZone = 'Asia/Tokyo'`, `trivet load` stored `timestamp DEFAULT now()` 9 hours earlier than
+`INSERT` of the same user.
+
+**Cause.** pgjdbc always sends a time zone at login, and a startup parameter overrides the role's default. The fix of bug 2160 only
+changed that zone to UTC.
+
+**Fix.** Unless `PGTZ` or `options` sets a zone, `LoadSession` reads the role's default from `pg_roles` and sets it. This needs no
+change of the coordinator. The sessions of the other commands, such as `trivet export`, stay in UTC, as documented.
+
+**Test.** `ConnectionSettingsTest.loadComputesDefaultsInTheTimeZoneOfItsRole`.
+
+**Cost.** One catalog query for each load session. Stored values cannot be repaired, because the loader's zone was not recorded.
