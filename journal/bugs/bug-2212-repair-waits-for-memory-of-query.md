@@ -13,4 +13,4 @@ rejected: the query's windows cannot spill, so its restart would need the same m
 **Test.** `CopyMemoryTest`. Its first version ran the long query itself, whose CPU time and allocations probably delayed the other tests of its JVM.
 
 **Cost.** A worker can exceed `memory_bytes` by about 1/15; its heap is at least 15% and 100 MB larger. Compaction still waits, and so does a load
-beside many small queries.
+beside many small queries ([bug 2310](bug-2310-compaction-waits-for-memory-of-query.md)).

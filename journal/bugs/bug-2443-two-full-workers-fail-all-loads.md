@@ -12,4 +12,5 @@ others as they avoid degraded workers.
 
 **Test.** `WriteAvailabilityTest.writesAvoidTwoFullWorkers`.
 
-**Cost.** Two system calls for each disk and heartbeat interval. A load during which both replicas of a bucket fill up still fails; its retry avoids them.
+**Cost.** Two system calls for each disk and heartbeat interval. A load during which both replicas of a bucket fill up still fails, and so can an immediate retry
+([bug 2684](bug-2684-two-nearly-full-workers-fail-a-load.md)).

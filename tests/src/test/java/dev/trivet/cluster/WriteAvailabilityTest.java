@@ -1,6 +1,7 @@
 package dev.trivet.cluster;
 
 import static dev.trivet.cluster.InProcessCluster.waitUntil;
+import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
@@ -144,6 +145,27 @@ class WriteAvailabilityTest extends LoadFixture {
       client.execute("INSERT INTO source SELECT id, '' FROM generate_series(1, 1000) id");
       client.execute("UPDATE source SET id = 1");
       client.assertRows("SELECT count(*), sum(id) FROM source", "101000|101000");
+    }
+  }
+
+  /** The two workers report 2 MiB of free space, so they are not avoided before a write fails. */
+  @Test
+  void loadOutlastsTwoWorkersThatFillUp() throws SQLException {
+    startCluster(1, 4);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE TABLE target (id bigint)");
+      try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
+        for (String nodeId : snapshot.getPlacement().getReplicas(0)) {
+          for (Disk disk : cluster.getNode(nodeId).getDisks()) {
+            disk.setMaxFreeBytes(2 << 20);
+            disk.setFault(DiskFault.FULL);
+          }
+        }
+      }
+      assertBugShows(
+          2684,
+          "(?i)no space",
+          () -> client.execute("INSERT INTO target SELECT id FROM generate_series(1, 100000) id"));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.trivet.session.monitoring;
 
+import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Table;
@@ -86,6 +87,24 @@ class AuditDurabilityTest {
       startCoordinator();
       assertHistoryHas(GRANTS, GRANT);
       cluster.cutPower(List.of(COORDINATOR));
+    }
+  }
+
+  @Test
+  void rollbackOfDdlSurvivesAPowerLoss() throws SQLException {
+    try (HistoryJournal _ = attachJournal();
+        SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("BEGIN");
+      client.execute("DROP TABLE orders");
+      client.execute("ROLLBACK");
+      cluster.cutPower(List.of(COORDINATOR));
+    }
+    startCoordinator();
+    String query = "SELECT command_tag FROM system.query_history WHERE command_tag = '%s'";
+    assertHistoryHas(query.formatted("DROP TABLE"), "DROP TABLE");
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      List<String> rows = client.selectRows(query.formatted("ROLLBACK"));
+      assertBugShows(2685, "not to be empty", () -> assertThat(rows).isNotEmpty());
     }
   }
 
