@@ -9,7 +9,7 @@
 changed that zone to UTC.
 
 **Fix.** Unless `PGTZ` or `options` sets a zone, `LoadSession` reads the role's default from `pg_roles` and sets it. This needs no
-change of the coordinator. The sessions of the other commands, such as `trivet export`, stay in UTC, as documented.
+change of the coordinator. [Bug 2780](bug-2780-export-ignored-time-zone-of-role.md) is the same mistake in `trivet export`.
 
 **Test.** `ConnectionSettingsTest.loadComputesDefaultsInTheTimeZoneOfItsRole`.
 

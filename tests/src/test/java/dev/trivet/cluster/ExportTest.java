@@ -103,6 +103,21 @@ class ExportTest extends ExportFixture {
   }
 
   @Test
+  void commandEvaluatesItsQueryInTheTimeZoneOfItsRole() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    executeSql("ALTER ROLE CURRENT_USER SET TimeZone = 'Asia/Tokyo'");
+    Path destination = outputDirectory.resolve("days");
+    runCommand(
+        0,
+        "export",
+        "--query",
+        "SELECT '2024-01-31 20:00Z'::timestamptz::date AS day",
+        destination);
+    runCommand(0, "load", "--create", "days", destination);
+    getClient().assertRows("TABLE days", "2024-02-01");
+  }
+
+  @Test
   @Tag("external")
   void everyTypeIsReadByPyarrow() throws Exception {
     startCluster(InProcessOptions.ofWorkers(2));

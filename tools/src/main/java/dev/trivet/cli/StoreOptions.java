@@ -1,5 +1,6 @@
 package dev.trivet.cli;
 
+import dev.trivet.loader.RoleTimeZone;
 import dev.trivet.loader.SqlUrl;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -44,10 +45,12 @@ final class StoreOptions {
     String sql =
         "CALL trivet.%s(%s)"
             .formatted(name, String.join(", ", Collections.nCopies(arguments.size(), "?")));
-    try (Connection connection = SqlUrl.parse(url).connect();
+    SqlUrl sqlUrl = SqlUrl.parse(url);
+    try (Connection connection = sqlUrl.connect();
         PreparedStatement setting = connection.prepareStatement("SET statement_timeout = 0");
         PreparedStatement call = connection.prepareStatement(sql)) {
       setting.execute();
+      RoleTimeZone.applyDefault(connection, sqlUrl);
       for (int index = 0; index < arguments.size(); index++) {
         call.setString(index + 1, arguments.get(index));
       }

@@ -2,7 +2,6 @@ package dev.trivet.loader;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.columnar.SqlState;
@@ -28,9 +27,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.postgresql.PGConnection;
-import org.postgresql.core.BaseConnection;
-import org.postgresql.core.Oid;
-import org.postgresql.jdbc.PgArray;
 
 /** The SQL side of a load: one transaction, which rolls back unless {@link #commitLoad} returns. */
 final class LoadSession implements AutoCloseable {
@@ -67,9 +63,12 @@ final class LoadSession implements AutoCloseable {
       watchdog = new CoordinatorWatchdog(connection, url, coordinatorTimeout);
       // The session is idle while the files are read, for their types and for their rows.
       executeSql("SET idle_in_transaction_session_timeout = 0");
-      if (url.properties().containsKey(LibpqSettings.DEFAULT_TIME_ZONE)) {
-        applyRoleTimeZone();
-      }
+      boolean _ =
+          watchdog.watchCall(
+              () -> {
+                RoleTimeZone.applyDefault(connection, url);
+                return true;
+              });
       connection.setAutoCommit(false);
     } catch (SQLException error) {
       connection.close();
@@ -173,23 +172,6 @@ final class LoadSession implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     connection.close();
-  }
-
-  /** pgjdbc always sends a time zone at login, which overrides the default of the role. */
-  private void applyRoleTimeZone() throws SQLException {
-    String settings =
-        selectString(
-                "SELECT rolconfig FROM pg_catalog.pg_roles WHERE rolname = session_user AND rolconfig <> ?",
-                "")
-            .orElse("{}");
-    PgArray items = new PgArray(connection.unwrap(BaseConnection.class), Oid.TEXT_ARRAY, settings);
-    for (String item : (String[]) requireNonNull(items.getArray())) {
-      String[] parts = item.split("=", 2);
-      if (parts[0].equalsIgnoreCase("TimeZone")) {
-        String literal = connection.unwrap(PGConnection.class).escapeLiteral(parts[1]);
-        executeSql("SET TimeZone = '" + literal + "'");
-      }
-    }
   }
 
   private boolean hasSkippedLoadNotice() throws SQLException {
