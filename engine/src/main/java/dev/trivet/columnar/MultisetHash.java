@@ -3,6 +3,7 @@ package dev.trivet.columnar;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -14,20 +15,31 @@ public final class MultisetHash {
    * How the rows of one input are hashed.
    *
    * @param columnIds by column index; a column keeps its id when others are added or dropped
+   * @param fillHashes by column id, for a column that was added with a default: the {@link
+   *     #hashFillValue hash} of the value that the existing rows received
    * @param absentIndexes the columns that the input lacks, whose values are defaults
    * @param isLegacy whether both sums are the one of catalog formats 5 and 6, which covers exact
    *     types, and omits absent columns and NULLs
    */
-  public record Scheme(List<Integer> columnIds, Set<Integer> absentIndexes, boolean isLegacy) {
+  public record Scheme(
+      List<Integer> columnIds,
+      Map<Integer, Long> fillHashes,
+      Set<Integer> absentIndexes,
+      boolean isLegacy) {
     public Scheme withAbsentIndexes(Collection<Integer> indexes) {
-      return new Scheme(columnIds, Set.copyOf(indexes), isLegacy);
+      return new Scheme(columnIds, fillHashes, Set.copyOf(indexes), isLegacy);
+    }
+
+    public boolean hasFillValue(int columnIndex) {
+      return fillHashes.containsKey(columnIds.get(columnIndex));
     }
   }
 
   /**
    * Equality of either sum shows that two loads are the same.
    *
-   * @param rowHash of the stored values, to which a NULL contributes nothing
+   * @param rowHash of the stored values. A column's fill value contributes nothing, so ADD COLUMN
+   *     does not change it. Without a fill hash, that value is NULL.
    * @param inputHash of the values and NULLs that the input has, which no default affects
    */
   public record Sums(long rowHash, long inputHash) {
@@ -37,6 +49,9 @@ public final class MultisetHash {
       return new Sums(rowHash + other.rowHash, inputHash + other.inputHash);
     }
   }
+
+  /** The fill hash of a volatile default, which gives each existing row another value. */
+  public static final long VOLATILE_FILL_HASH = Long.MIN_VALUE;
 
   private final List<DataType> types;
   private final Scheme scheme;
@@ -49,6 +64,11 @@ public final class MultisetHash {
     this.scheme = scheme;
   }
 
+  /** Returns the hash of the first value of {@code vector}, which must not be NULL. */
+  public static long hashFillValue(DataType type, Vector vector) {
+    return new ValueHasher(type).hashValue(vector, 0);
+  }
+
   public void addRows(Batch batch) {
     int rowCount = batch.rowCount();
     if (rowHashes.length < rowCount) {
@@ -57,17 +77,25 @@ public final class MultisetHash {
     }
     Arrays.fill(rowHashes, 0, rowCount, 1);
     Arrays.fill(inputHashes, 0, rowCount, 1);
+    long fillSum = 0;
     for (int index = 0; index < types.size(); index++) {
-      long columnSeed = KeyHasher.mix(scheme.columnIds().get(index) + 1L);
+      int columnId = scheme.columnIds().get(index);
+      long columnSeed = KeyHasher.mix(columnId + 1L);
       boolean isAbsent = scheme.absentIndexes().contains(index);
-      if (!scheme.isLegacy()) {
-        addColumn(batch.getColumn(index), types.get(index), columnSeed, isAbsent, rowCount);
-      } else if (!isAbsent) {
+      Long fillHash = scheme.fillHashes().get(columnId);
+      if (scheme.isLegacy() && isAbsent) {
+        continue;
+      }
+      // A column with a fill hash is newer than every legacy label.
+      if (scheme.isLegacy() && fillHash == null) {
         addLegacyColumn(batch.getColumn(index), types.get(index), columnSeed, rowCount);
+      } else {
+        addColumn(batch.getColumn(index), types.get(index), columnSeed, isAbsent, rowCount);
+        fillSum += fillHash == null ? 0 : KeyHasher.mix(columnSeed + fillHash);
       }
     }
-    long rowHash = sumHashes(rowHashes, rowCount);
-    long inputHash = scheme.isLegacy() ? rowHash : sumHashes(inputHashes, rowCount);
+    long rowHash = sumHashes(rowHashes, -fillSum, rowCount);
+    long inputHash = scheme.isLegacy() ? rowHash : sumHashes(inputHashes, 0, rowCount);
     sums = sums.add(new Sums(rowHash, inputHash));
   }
 
@@ -100,10 +128,10 @@ public final class MultisetHash {
     }
   }
 
-  private static long sumHashes(long[] hashes, int rowCount) {
+  private static long sumHashes(long[] hashes, long offset, int rowCount) {
     long sum = 0;
     for (int row = 0; row < rowCount; row++) {
-      sum += KeyHasher.mix(hashes[row]);
+      sum += KeyHasher.mix(hashes[row] + offset);
     }
     return sum;
   }

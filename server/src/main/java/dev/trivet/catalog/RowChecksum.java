@@ -46,6 +46,7 @@ public record RowChecksum(
     RowChecksum committed = owner == null ? null : owner.checksums().get(table.id());
     return new MultisetHash.Scheme(
         table.getConstraints().columnIds().listIds(table.layout().columns().size()),
+        table.getConstraints().columnIds().fillHashes(),
         Set.of(),
         committed != null && !committed.hasInputHash);
   }

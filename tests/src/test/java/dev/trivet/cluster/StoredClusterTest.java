@@ -266,6 +266,24 @@ class StoredClusterTest extends ClusterFixture {
             "-246913578024691357802469.1356|größe 2|2020-02-29 01:00:00.000001|2 mons 4 days 00:00:06");
   }
 
+  @Test
+  void comparesStoredLabelAfterAColumnWithADefaultIsAdded() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-6"), directory);
+    startCluster(OPTIONS);
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, "ALTER TABLE typed ADD quantity int DEFAULT 4");
+      Jdbc.execute(connection, "SET trivet.load_label = 'second-load'");
+      String insert = "INSERT INTO typed SELECT *%s FROM typed_source WHERE 12 < id";
+      SqlClient.assertFailure(
+          () -> Jdbc.execute(connection, insert.formatted(", NULL::int")), "42710");
+      Jdbc.execute(connection, insert.formatted(", 4"));
+      Jdbc.execute(connection, insert.formatted(""));
+      Jdbc.execute(connection, "ALTER TABLE typed ALTER quantity DROP DEFAULT");
+      Jdbc.execute(connection, insert.formatted(""));
+      assertThat(countRows(connection, "typed")).isEqualTo(24);
+    }
+  }
+
   /** Checks what {@code objects.sql} has left in one schema, apart from retained rows. */
   private void assertStoredObjects(String name) throws SQLException {
     String totals = "SELECT * FROM totals ORDER BY status";

@@ -57,6 +57,19 @@ class LoaderLabelTest extends LoadTestBase {
   }
 
   @Test
+  void distinguishesNullFromTheDefaultOfAnAddedColumn() throws IOException, SQLException {
+    client.execute("CREATE TABLE label_added (id int)");
+    Path original = writeFile("original.csv", "id\n1\n");
+    loadFiles("--label=added", "label_added", original);
+    client.execute("ALTER TABLE label_added ADD quantity int DEFAULT 4");
+    assertThat(failLoad("--label=added", "label_added", writeFile("null.csv", "id,quantity\n1,\n")))
+        .contains("with other rows");
+    for (Path retry : new Path[] {original, writeFile("full.csv", "id,quantity\n1,4\n")}) {
+      assertThat(loadFiles("--label=added", "label_added", retry)).contains(SKIPPED);
+    }
+  }
+
+  @Test
   void logsTheTableAndTheRowCount() throws IOException, SQLException {
     client.execute("CREATE TABLE logged_payroll (id int)");
     loadFiles("logged_payroll", writeFile("rows.csv", "id\n1\n2\n3\n"));

@@ -59,7 +59,8 @@ class ParquetBitFlipTest {
     InputFiles files = InputFiles.open(request, LoadListener.NONE, context);
     List<ColumnLayout> columns = files.inferColumns();
     MultisetHash.Scheme scheme =
-        new MultisetHash.Scheme(ColumnIds.INITIAL.listIds(columns.size()), Set.of(), false);
+        new MultisetHash.Scheme(
+            ColumnIds.INITIAL.listIds(columns.size()), Map.of(), Set.of(), false);
     return SplitReader.computeChecksum(
         files.createSplits(columns, Set.of()),
         new LoadDescription(columns, Map.of(), scheme),

@@ -1,6 +1,5 @@
 package dev.trivet.session;
 
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.io.IOException;
@@ -29,15 +28,48 @@ class LabelChecksumTest extends SqlClientTestBase {
     client.assertRows("TABLE " + name, "1|new");
   }
 
-  @Test
-  void distinguishesNullFromTheDefaultOfAnAddedColumn() throws SQLException {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ADD extra int DEFAULT 4 | 4
+          ADD extra int DEFAULT 0, ALTER extra DROP DEFAULT | 0
+          ADD extra text DEFAULT repeat('a', 2); ALTER TABLE @ ALTER extra SET DEFAULT 'b' | aa
+          ADD extra int DEFAULT 4; ALTER TABLE @ ALTER extra TYPE numeric(9,2) | 4.00
+          ADD unused int DEFAULT 5, ADD extra int DEFAULT 4, DROP unused | 4
+          """)
+  void distinguishesNullFromTheDefaultOfAnAddedColumn(String alteration, String storedValue)
+      throws SQLException, IOException {
     executeSql(client, "CREATE TABLE @ (id int)");
     executeSql(client, SET_LABEL + "INSERT INTO @ VALUES (1)");
-    executeSql(client, "ALTER TABLE @ ADD quantity int DEFAULT 4");
-    ExpectedFailure.assertBugShows(
-        2623,
-        "error 42710.*not to be null",
-        () -> assertError(client, SET_LABEL + "INSERT INTO @ VALUES (1, NULL)", "42710"));
+    executeSql(client, "ALTER TABLE @ " + alteration);
+    assertError(client, SET_LABEL + "INSERT INTO @ VALUES (1, NULL)", "42710");
+    SqlClient.assertFailure(() -> copyRows("", "1,"), "42710");
+    SqlClient.assertFailure(() -> copyRows("", "1,7"), "42710");
+    copyRows("", "1," + storedValue);
+    copyRows("(id)", "1");
+    executeSql(client, SET_LABEL + "INSERT INTO @ (id) SELECT 1");
+    client.assertRows("TABLE " + name, "1|" + storedValue);
+  }
+
+  @Test
+  void distinguishesNullFromTheVolatileDefaultOfAnAddedColumn() throws SQLException, IOException {
+    executeSql(client, "CREATE TABLE @ (id int)");
+    copyRows("", "1");
+    executeSql(client, "ALTER TABLE @ ADD token uuid DEFAULT gen_random_uuid()");
+    SqlClient.assertFailure(() -> copyRows("", "1,"), "42710");
+    copyRows("(id)", "1");
+    client.assertRows("SELECT count(token) FROM " + name, "1");
+  }
+
+  @Test
+  void skipsNullInAColumnThatWasAddedWithoutADefault() throws SQLException, IOException {
+    executeSql(client, "CREATE TABLE @ (id int)");
+    copyRows("", "1");
+    executeSql(client, "ALTER TABLE @ ADD extra int, ALTER extra SET DEFAULT 4");
+    copyRows("", "1,");
+    SqlClient.assertFailure(() -> copyRows("", "1,4"), "42710");
   }
 
   @Test

@@ -9,9 +9,13 @@ import dev.trivet.catalog.TableConstraints;
 import dev.trivet.catalog.TableConstraints.ColumnDefault;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.MultisetHash;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.value.Constants;
+import dev.trivet.plan.Expression;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
@@ -134,7 +138,25 @@ public final class TableAlteration {
     sources.add(new ColumnSource.Added(value));
     findReaders(table).forEach(view -> replaceView(view.pinColumns(tableId, columnCount)));
     setDefault(column.name(), value);
+    if (value != null) {
+      recordFillValue(createBinder().bindDefault(value, column), columnCount);
+    }
     add.column().keys().forEach(this::addKey);
+  }
+
+  /** Keeps the checksums of earlier labels valid for rows that receive {@code value}. */
+  private void recordFillValue(Expression value, int previousColumnCount) {
+    long fillHash = MultisetHash.VOLATILE_FILL_HASH;
+    if (ConstantFolder.fold(value) instanceof Expression.Constant constant) {
+      if (constant.isNull()) {
+        return;
+      }
+      fillHash = MultisetHash.hashFillValue(constant.type(), Constants.toVector(constant));
+    }
+    TableConstraints constraints = getTable().getConstraints();
+    setConstraints(
+        constraints.withColumnIds(
+            constraints.columnIds().addFilledColumn(previousColumnCount, fillHash)));
   }
 
   private @Nullable ColumnDefault defineDefault(@Nullable String sql, ColumnLayout column) {

@@ -1,6 +1,5 @@
 package dev.trivet.session.statement;
 
-import dev.trivet.catalog.ColumnIds;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.RowChecksum;
 import dev.trivet.catalog.Table;
@@ -148,7 +147,7 @@ final class DirectLoads {
     RowChecksum checksum = decodeRecord(encoded, RowChecksum.class, "checksum");
     // The loader of an earlier release hashes by column index, not by column id.
     if (!checksum.hasInputHash()
-        && !open.table().getConstraints().columnIds().equals(ColumnIds.INITIAL)
+        && open.table().getConstraints().columnIds().hasDroppedColumn()
         && !RowChecksum.selectScheme(transaction.getCommittedState(), open.label(), open.table())
             .isLegacy()) {
       throw new TrivetException(

@@ -98,10 +98,8 @@ record LoadCommands(StatementContext context, QueryRecord record) {
       Set<Integer> absentIndexes,
       UnaryOperator<RowChecksum> addSource) {
     Optional<OpenLoad> load = openLoad(transaction, table);
-    // The legacy hash of a query covers its defaults.
     Optional<MultisetHash.Scheme> scheme =
-        findHashScheme(context, table)
-            .map(found -> found.isLegacy() ? found : found.withAbsentIndexes(absentIndexes));
+        findHashScheme(context, table).map(found -> adaptToQuery(found, absentIndexes));
     load.ifPresent(open -> open.setHashScheme(scheme.orElse(null)));
     try (BatchReader rows = new QueryCommands(context, record).runQuery(query, load.orElse(null))) {
       return loadRows(load, table, rows, scheme, UnaryOperator.identity(), addSource);
@@ -136,6 +134,15 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     }
     record.setRowCount(load.isPresent() ? rowCount : 0);
     return record.getRowCount();
+  }
+
+  /** The legacy hash of a query covers the defaults of the columns that its label had. */
+  private static MultisetHash.Scheme adaptToQuery(
+      MultisetHash.Scheme scheme, Set<Integer> absentIndexes) {
+    return scheme.withAbsentIndexes(
+        absentIndexes.stream()
+            .filter(index -> !scheme.isLegacy() || scheme.hasFillValue(index))
+            .toList());
   }
 
   private long readRows(

@@ -202,6 +202,10 @@ public final class Binder {
     return DefaultBinder.defineDefault(context, sql, column);
   }
 
+  public Expression bindDefault(TableConstraints.ColumnDefault stored, ColumnLayout column) {
+    return DefaultBinder.bindDefault(context, stored, column);
+  }
+
   /**
    * Returns the defaults of those columns that have one and that are {@code isSelected}, by index.
    */
