@@ -5,6 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.session.monitoring.BlockHistory;
 import dev.trivet.session.monitoring.QueryRecord;
 import dev.trivet.session.monitoring.SessionActivity;
 import dev.trivet.session.result.Result;
@@ -221,8 +222,14 @@ public final class Session implements AutoCloseable {
   }
 
   public void abortTransaction() {
-    uncommittedRecords.finishRolledBackRecords();
-    state.transaction().abort();
+    try {
+      state.transaction().abort();
+    } finally {
+      // With a savepoint, a failed block can still commit.
+      if (state.transaction().findTransaction().isEmpty()) {
+        uncommittedRecords.finishRolledBackRecords();
+      }
+    }
   }
 
   /** Cancels the running statement and every later one. Any thread may call it. */
@@ -404,10 +411,13 @@ public final class Session implements AutoCloseable {
     Completion completion = Objects.requireNonNull(outcome.get());
     hasCommittedInRequest |= "COMMIT".equals(completion.tag());
     record.setTag(Objects.requireNonNullElse(completion.tag(), Result.SELECT));
-    if (statement.statement() instanceof Statement.Rollback) {
-      uncommittedRecords.finishRolledBackRecords();
-    } else if (!state.transaction().hasImplicitWrites()) {
-      uncommittedRecords.finishRecords(null);
+    // The writes before a BEGIN in their implicit transaction get the outcome of its block.
+    if (getTransactionStatus() == TransactionStatus.IDLE) {
+      if ("ROLLBACK".equals(completion.tag())) {
+        uncommittedRecords.finishRolledBackRecords();
+      } else if (!state.transaction().hasImplicitWrites()) {
+        uncommittedRecords.finishRecords(null);
+      }
     }
     if (completion.awaitsCommit()) {
       uncommittedRecords.addRecord(record);
@@ -424,20 +434,29 @@ public final class Session implements AutoCloseable {
 
   /** Runs {@code action} so that {@code record} can cancel it, and records a failure there. */
   private void runLogged(QueryRecord record, Runnable action) {
+    BlockHistory initialBlock = state.transaction().getBlockHistory();
     try {
       runCancellable(
           () -> {
             record.setCanceller(cancellation.getCanceller());
             action.run();
           });
+      attachBlock(record, initialBlock);
     } catch (RuntimeException | StackOverflowError failure) {
       TrivetException error = TrivetException.from(failure);
       if (error.getSqlState() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         uncommittedRecords.finishRecords(error);
       }
+      attachBlock(record, initialBlock);
       record.finish(error);
       throw failure;
     }
+  }
+
+  /** {@code initialBlock} was open before the statement of {@code record}, which has run. */
+  private void attachBlock(QueryRecord record, @Nullable BlockHistory initialBlock) {
+    BlockHistory block = state.transaction().getBlockHistory();
+    record.setBlock(block == null ? initialBlock : block, block == null);
   }
 
   private long sendRows(RowCursor rows, RowFormat format, long rowLimit) {

@@ -11,12 +11,14 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.session.definition.TemporarySchema;
+import dev.trivet.session.monitoring.BlockHistory;
 import dev.trivet.session.setting.Setting;
 import dev.trivet.session.setting.SettingDefinitions;
 import dev.trivet.session.setting.Settings;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class TransactionState {
     /** Begun at first use, so that SET TRANSACTION can still choose the isolation level. */
     @Nullable Transaction transaction;
 
+    @Nullable BlockHistory block;
     @Nullable OpenLoad openLoad;
     @Nullable TrivetException savepointError;
     int writeCount;
@@ -199,7 +202,13 @@ public final class TransactionState {
     }
   }
 
+  /** Returns null outside a block. */
+  @Nullable BlockHistory getBlockHistory() {
+    return open == null ? null : open.block;
+  }
+
   public void beginBlock() {
+    getOpen().block = Objects.requireNonNullElseGet(getOpen().block, BlockHistory::new);
     status = TransactionStatus.IN_BLOCK;
   }
 

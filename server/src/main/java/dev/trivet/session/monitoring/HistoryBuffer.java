@@ -1,8 +1,7 @@
 package dev.trivet.session.monitoring;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.LongFunction;
 
 /**
@@ -12,7 +11,7 @@ import java.util.function.LongFunction;
 final class HistoryBuffer {
   private final long capacityBytes;
   private final LongFunction<HistoryEntry> gapFactory;
-  private final Queue<HistoryEntry> entries = new ArrayDeque<>();
+  private final List<HistoryEntry> entries = new ArrayList<>();
   private long usedBytes;
   private long droppedCount;
 
@@ -31,6 +30,19 @@ final class HistoryBuffer {
     }
   }
 
+  /** Does nothing if {@code entry} has been removed or dropped. */
+  synchronized void replaceEntry(HistoryEntry entry, HistoryEntry replacement) {
+    int index = entries.lastIndexOf(entry);
+    if (index >= 0) {
+      entries.set(index, replacement);
+      usedBytes += replacement.estimateBytes() - entry.estimateBytes();
+    }
+  }
+
+  synchronized boolean containsEntry(HistoryEntry entry) {
+    return entries.lastIndexOf(entry) >= 0;
+  }
+
   /** Returns whether a batch should be written before its interval ends. */
   synchronized boolean needsEarlyWrite() {
     return usedBytes >= capacityBytes / 4;
@@ -43,9 +55,9 @@ final class HistoryBuffer {
 
   /** Removes the oldest {@code entryCount} entries. */
   synchronized void removeEntries(int entryCount) {
-    for (int i = 0; i < entryCount; i++) {
-      usedBytes -= entries.remove().estimateBytes();
-    }
+    List<HistoryEntry> removed = entries.subList(0, entryCount);
+    usedBytes -= removed.stream().mapToLong(HistoryEntry::estimateBytes).sum();
+    removed.clear();
     if (droppedCount > 0) {
       appendEntry(gapFactory.apply(droppedCount));
       droppedCount = 0;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tag the command tag, unless the statement failed
  * @param measurements null unless the statement has a plan
+ * @param needsJournal whether the entry must survive a crash once its statement has replied
  */
 record HistoryEntry(
     QueryStatus status,
@@ -22,7 +23,8 @@ record HistoryEntry(
     @Nullable SqlState sqlState,
     @Nullable CompletableFuture<QueryMeasurements> measurements,
     boolean keepsPlan,
-    HistorySeries series) {
+    HistorySeries series,
+    boolean needsJournal) {
   private static final int BASE_BYTES = 500;
 
   /** Who sent a statement. {@code roleName} is that of {@code current_user} at its start. */
@@ -33,19 +35,21 @@ record HistoryEntry(
       @Nullable String clientAddress) {}
 
   /** The form of an entry in the {@link HistoryJournal}. */
-  record Stored(QueryStatus status, Origin origin, @Nullable String tag) {
+  record Stored(
+      QueryStatus status, Origin origin, @Nullable String tag, @Nullable SqlState sqlState) {
     HistoryEntry toEntry() {
-      return new HistoryEntry(status, origin, tag, null, null, false, HistorySeries.AUDIT);
+      return new HistoryEntry(
+          status, origin, tag, sqlState, null, false, HistorySeries.AUDIT, true);
     }
   }
 
   Stored toStored() {
-    return new Stored(status, origin, tag);
+    return new Stored(status, origin, tag, sqlState);
   }
 
-  /** Returns whether this is DDL or a grant that has succeeded. */
-  boolean needsJournal() {
-    return series == HistorySeries.AUDIT && sqlState == null;
+  /** A BEGIN enters the journal later than the buffer, with the first DDL of its block. */
+  boolean mayBeInJournal() {
+    return needsJournal || "BEGIN".equals(tag);
   }
 
   /** Returns about the most heap that this entry takes. It never changes. */

@@ -7,19 +7,23 @@ import dev.trivet.io.disk.Disk;
 import dev.trivet.io.message.Serialization;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the entries of DDL and grants on the coordinator's disk, one file each, until a batch has
- * stored them. One thread applies all changes in order, so a deletion never precedes its file. A
- * failed or stalled disk fails no statement and no batch. Thread-safe.
+ * Keeps the entries of DDL and grants, and of their BEGIN, COMMIT and ROLLBACK, on the
+ * coordinator's disk, one file each, until a batch has stored them. One thread applies all changes
+ * in order, so a deletion never precedes its file. A failed or stalled disk fails no statement and
+ * no batch. Thread-safe.
  */
 final class HistoryJournal implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryJournal.class);
@@ -38,16 +42,30 @@ final class HistoryJournal implements AutoCloseable {
   /** The files of an earlier process, until {@link #recoverEntries} succeeds. */
   private final List<String> leftoverNames = new ArrayList<>();
 
+  /** The files that may exist. After the construction, only {@code executor} uses it. */
+  private final Set<String> writtenNames = new HashSet<>();
+
   HistoryJournal(Disk disk, Duration writeTimeout) {
     this.disk = disk;
     this.writeTimeout = writeTimeout;
     leftoverNames.addAll(disk.list(DIRECTORY));
+    writtenNames.addAll(leftoverNames);
   }
 
-  /** Returns once {@code entry} is durable, or after {@code writeTimeout}. */
-  void writeEntry(HistoryEntry entry) {
+  /**
+   * Returns once {@code entry} is durable, or after {@code writeTimeout}. A batch removes its
+   * entries from the buffer before it deletes their files, so no file is left of an entry that
+   * {@code isUnstored} finds in the buffer.
+   */
+  void writeEntry(HistoryEntry entry, BooleanSupplier isUnstored) {
     byte[] bytes = Serialization.toBytes(entry.toStored());
-    awaitChange(() -> disk.replaceFile(resolveName(getFileName(entry)), bytes, new IoAccount()));
+    awaitChange(
+        () -> {
+          if (isUnstored.getAsBoolean()) {
+            writtenNames.add(getFileName(entry));
+            disk.replaceFile(resolveName(getFileName(entry)), bytes, new IoAccount());
+          }
+        });
   }
 
   /** Records that {@code entries} are stored if the load {@code loadId} commits. */
@@ -105,8 +123,12 @@ final class HistoryJournal implements AutoCloseable {
     if (!names.isEmpty()) {
       awaitChange(
           () -> {
-            names.forEach(name -> disk.delete(resolveName(name)));
-            disk.syncDirectory(DIRECTORY);
+            List<String> existingNames = names.stream().filter(writtenNames::contains).toList();
+            if (!existingNames.isEmpty()) {
+              existingNames.forEach(writtenNames::remove);
+              existingNames.forEach(name -> disk.delete(resolveName(name)));
+              disk.syncDirectory(DIRECTORY);
+            }
           });
     }
   }
@@ -129,7 +151,7 @@ final class HistoryJournal implements AutoCloseable {
 
   private static List<String> listFileNames(List<HistoryEntry> entries) {
     return entries.stream()
-        .filter(HistoryEntry::needsJournal)
+        .filter(HistoryEntry::mayBeInJournal)
         .map(HistoryJournal::getFileName)
         .toList();
   }

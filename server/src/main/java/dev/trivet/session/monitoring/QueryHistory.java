@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,18 +56,24 @@ public final class QueryHistory {
     buffer.addEntry(createEvent("LOGIN", Identifiers.truncateName(userName), origin, error), true);
   }
 
-  void recordStatement(
+  /** {@code endsAuditedBlock} marks the COMMIT or ROLLBACK of a block with DDL or grants. */
+  HistoryEntry recordStatement(
       QueryStatus status,
       Origin origin,
       @Nullable String tag,
       @Nullable SqlState sqlState,
       QueryProgress progress,
-      boolean isAudited) {
+      boolean isAudited,
+      boolean endsAuditedBlock) {
+    boolean needsJournal =
+        endsAuditedBlock
+            || (isAudited
+                && (sqlState == null || sqlState == SqlState.TRANSACTION_RESOLUTION_UNKNOWN));
     boolean hasPlan = progress.getProfile().isPresent();
     boolean keepsPlan = hasPlan && !progress.isConfidential() && isSlow(status);
-    boolean fitsQuota = chargeQuota(status, origin.userId(), isAudited, keepsPlan);
+    boolean fitsQuota = chargeQuota(status, origin.userId(), isAudited || needsJournal, keepsPlan);
     HistorySeries series =
-        isAudited && (fitsQuota || sqlState == null)
+        needsJournal || (isAudited && fitsQuota)
             ? HistorySeries.AUDIT
             : fitsQuota ? HistorySeries.GENERAL : HistorySeries.OVERFLOW;
     // The size limit does not delete such a row, so it must be small.
@@ -80,12 +87,35 @@ public final class QueryHistory {
             sqlState,
             hasPlan ? QueryMeasurements.summarizeAsync(progress, storesPlan) : null,
             storesPlan,
-            series);
-    HistoryJournal current = journal;
-    if (current != null && entry.needsJournal() && !getSettings().retention().isZero()) {
-      current.writeEntry(entry);
+            series,
+            needsJournal);
+    if (needsJournal) {
+      writeToJournal(entry, () -> true);
     }
     buffer.addEntry(entry, series == HistorySeries.AUDIT);
+    return entry;
+  }
+
+  /** Makes the entry of a BEGIN as durable as that of DDL, unless a batch has stored it. */
+  void auditBlockStart(HistoryEntry begin) {
+    QueryStatus status = begin.status();
+    boolean fitsQuota = chargeQuota(status, begin.origin().userId(), true, false);
+    HistoryEntry audited =
+        new HistoryEntry.Stored(
+                fitsQuota ? status : status.withText(shortenText(status.text())),
+                begin.origin(),
+                begin.tag(),
+                begin.sqlState())
+            .toEntry();
+    buffer.replaceEntry(begin, audited);
+    writeToJournal(audited, () -> buffer.containsEntry(audited));
+  }
+
+  private void writeToJournal(HistoryEntry entry, BooleanSupplier isUnstored) {
+    HistoryJournal current = journal;
+    if (current != null && !getSettings().retention().isZero()) {
+      current.writeEntry(entry, isUnstored);
+    }
   }
 
   void setJournal(HistoryJournal newJournal) {
@@ -153,6 +183,6 @@ public final class QueryHistory {
             "",
             "%.400s".formatted(error.getMessage()));
     return new HistoryEntry(
-        status, origin, tag, error.getSqlState(), null, false, HistorySeries.AUDIT);
+        status, origin, tag, error.getSqlState(), null, false, HistorySeries.AUDIT, false);
   }
 }

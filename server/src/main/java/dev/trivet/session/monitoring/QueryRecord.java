@@ -59,6 +59,8 @@ public final class QueryRecord {
   private boolean hasSafeErrors;
   private @Nullable String tag;
   private boolean isAudited;
+  private @Nullable BlockHistory block;
+  private boolean endsBlock;
   private volatile Runnable canceller = () -> {};
   private volatile long id;
   private volatile long rowCount;
@@ -208,6 +210,12 @@ public final class QueryRecord {
     isAudited = true;
   }
 
+  /** {@code newBlock} is the block that the statement has begun, has run in or has ended. */
+  public void setBlock(@Nullable BlockHistory newBlock, boolean newEndsBlock) {
+    block = newBlock;
+    endsBlock = newEndsBlock;
+  }
+
   public void setReuse(Reuse newReuse) {
     reuse = newReuse;
   }
@@ -241,13 +249,22 @@ public final class QueryRecord {
       outcome = new Outcome(state, message);
       publish();
     }
-    history.recordStatement(
-        createStatus(id == 0 ? log.createId() : id, getRedactedText()),
-        origin,
-        error == null ? tag : null,
-        error == null ? null : error.getSqlState(),
-        progress,
-        isAudited);
+    if (block != null && isAudited && error == null) {
+      block.auditBlock(history);
+    }
+    HistoryEntry entry =
+        history.recordStatement(
+            createStatus(id == 0 ? log.createId() : id, getRedactedText()),
+            origin,
+            error == null ? tag : null,
+            error == null ? null : error.getSqlState(),
+            progress,
+            isAudited,
+            block != null && endsBlock && block.isAudited());
+    if (block != null) {
+      block.recordEntry(entry);
+      block = null;
+    }
     fullText = "";
     // Through its thread, the canceller would keep a closed session reachable.
     canceller = () -> {};

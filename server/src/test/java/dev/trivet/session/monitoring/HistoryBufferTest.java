@@ -31,6 +31,7 @@ class HistoryBufferTest {
         null,
         null,
         false,
-        HistorySeries.GENERAL);
+        HistorySeries.GENERAL,
+        false);
   }
 }

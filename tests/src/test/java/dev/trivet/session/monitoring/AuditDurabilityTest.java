@@ -1,6 +1,5 @@
 package dev.trivet.session.monitoring;
 
-import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.Table;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither a crash nor a user's statements remove the history's rows of DDL. */
@@ -31,6 +31,9 @@ class AuditDurabilityTest {
   private static final String GRANTS =
       "SELECT query FROM system.query_history WHERE command_tag = 'GRANT'";
   private static final String GRANT = "GRANT SELECT ON orders TO ann";
+  private static final String BLOCK_ROWS =
+      "SELECT query FROM system.query_history"
+          + " WHERE command_tag IN ('BEGIN', 'DROP TABLE', 'COMMIT', 'ROLLBACK') ORDER BY start_time";
   private static final int MAX_BYTES = 200_000;
 
   private InProcessCluster cluster;
@@ -90,22 +93,51 @@ class AuditDurabilityTest {
     }
   }
 
-  @Test
-  void rollbackOfDdlSurvivesAPowerLoss() throws SQLException {
+  /** The last column has the rows of {@link #BLOCK_ROWS}. FLUSH stores a batch. */
+  @ParameterizedTest
+  @CsvSource({
+    "BEGIN;DROP TABLE orders;ROLLBACK, BEGIN;DROP TABLE orders;ROLLBACK",
+    "BEGIN;DROP TABLE orders;COMMIT, BEGIN;DROP TABLE orders;COMMIT",
+    "BEGIN;DROP TABLE orders, BEGIN;DROP TABLE orders",
+    "BEGIN;FLUSH;DROP TABLE orders;ROLLBACK, BEGIN;DROP TABLE orders;ROLLBACK",
+    "BEGIN;DROP TABLE orders;FLUSH;COMMIT, BEGIN;DROP TABLE orders;COMMIT",
+    "BEGIN;COMMIT;DROP TABLE orders, DROP TABLE orders"
+  })
+  void blockOfDdlSurvivesAPowerLoss(String statements, String expectedRows) throws SQLException {
     try (HistoryJournal _ = attachJournal();
         SqlClient client = new SqlClient(cluster.connect())) {
-      client.execute("BEGIN");
-      client.execute("DROP TABLE orders");
-      client.execute("ROLLBACK");
+      for (String sql : List.of(statements.split(";", -1))) {
+        if (sql.equals("FLUSH")) {
+          long rowCount = sumOverTables(Table::getRowCount);
+          InProcessCluster.waitUntil(
+              "a batch is stored",
+              () -> {
+                flushHistory();
+                return sumOverTables(Table::getRowCount) > rowCount;
+              });
+        } else {
+          client.execute(sql);
+        }
+      }
       cluster.cutPower(List.of(COORDINATOR));
     }
     startCoordinator();
-    String query = "SELECT command_tag FROM system.query_history WHERE command_tag = '%s'";
-    assertHistoryHas(query.formatted("DROP TABLE"), "DROP TABLE");
+    assertHistoryHas(BLOCK_ROWS, expectedRows.split(";", -1));
+  }
+
+  @Test
+  void ddlBeforeTheBeginOfItsTransactionGetsItsOutcome() throws SQLException {
     try (SqlClient client = new SqlClient(cluster.connect())) {
-      List<String> rows = client.selectRows(query.formatted("ROLLBACK"));
-      assertBugShows(2685, "not to be empty", () -> assertThat(rows).isNotEmpty());
+      client.execute("DROP TABLE orders; BEGIN");
+      client.execute("ROLLBACK");
+      client.execute("DROP TABLE orders; BEGIN");
+      client.execute("COMMIT");
     }
+    assertHistoryHas(
+        "SELECT state FROM system.query_history WHERE query = 'DROP TABLE orders'"
+            + " ORDER BY start_time",
+        "failed",
+        "finished");
   }
 
   @Test
