@@ -47,6 +47,9 @@ class ExplainTest {
     assertThat(node.get("disk_bytes").asLong()).isEqualTo(200);
     assertThat(node.get("peak_memory_bytes").asLong()).isEqualTo(4000);
     assertThat(node.get("finish_seconds").asDouble()).isEqualTo(2.5);
+    JsonNode task = json.get("tasks").valueStream().toList().getLast();
+    assertThat(task.get("fragment_id").asInt()).isEqualTo(1);
+    assertThat(task.get("disk_busy_seconds").asDouble()).isEqualTo(0.5);
     assertThat(
             json.get("segments")
                 .valueStream()

@@ -40,6 +40,7 @@ final class JsonExplainer {
       root.put("replan_count", statistics.replanCount());
       root.put("discarded_cpu_seconds", statistics.discardedCpuSeconds());
       addNodes(root.putArray("nodes"));
+      addTasks(root.putArray("tasks"));
       root.putPOJO("operators", profile.listRows(printer));
     }
     ArrayNode segments = root.putArray("segments");
@@ -94,6 +95,22 @@ final class JsonExplainer {
                       worker));
     }
     nodes.addAll(nodesById.values());
+  }
+
+  private void addTasks(ArrayNode tasks) {
+    for (FragmentRun run : measurements.getRuns()) {
+      new TreeMap<>(run.workers())
+          .forEach(
+              (nodeId, worker) ->
+                  tasks
+                      .addObject()
+                      .put("fragment_id", run.fragmentId())
+                      .put("node_id", nodeId)
+                      .put("elapsed_seconds", worker.elapsedSeconds())
+                      .put("disk_busy_seconds", worker.diskBusySeconds())
+                      .put("network_busy_seconds", worker.networkBusySeconds())
+                      .put("cpu_busy_seconds", worker.cpuBusySeconds()));
+    }
   }
 
   private static void addRun(ObjectNode node, FragmentRun run, FragmentStatistics worker) {
