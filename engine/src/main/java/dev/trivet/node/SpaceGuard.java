@@ -40,6 +40,9 @@ public final class SpaceGuard {
   private final Clock clock;
   private final AtomicLong uncheckedBytes = new AtomicLong();
 
+  /** Of the admitted writes that have not ended, which the disks' free space may not show yet. */
+  private final AtomicLong reservedBytes = new AtomicLong();
+
   private volatile long capacityBytes = Long.MAX_VALUE;
   private volatile long retryNanos;
 
@@ -50,20 +53,34 @@ public final class SpaceGuard {
     retryNanos = clock.getNanoTime();
   }
 
-  /** Returns when {@code bytes} may be written, or when no release can make room for them. */
-  public void awaitSpace(long bytes) {
+  /**
+   * Returns when {@code bytes} may be written, or when no release can make room for them. They
+   * count as used until the caller runs the result, after the write.
+   */
+  public Runnable reserveSpace(long bytes) {
+    long totalBytes = reservedBytes.addAndGet(bytes);
+    Runnable release = () -> reservedBytes.addAndGet(-bytes);
     if (uncheckedBytes.addAndGet(-bytes) >= 0) {
-      return;
+      return release;
     }
-
-    if (clock.getNanoTime() - retryNanos >= 0
-        && storage.getFreeBytes() - bytes < MIN_FREE_FRACTION * capacityBytes) {
-      awaitRelease(bytes);
+    try {
+      if (clock.getNanoTime() - retryNanos >= 0
+          && storage.getFreeBytes() - totalBytes < MIN_FREE_FRACTION * capacityBytes) {
+        awaitRelease(bytes, totalBytes);
+      }
+      uncheckedBytes.set(Math.min(MAX_UNCHECKED_BYTES, storage.getFreeBytes() / 64));
+      return release;
+    } catch (RuntimeException e) {
+      release.run();
+      throw e;
     }
-    uncheckedBytes.set(Math.min(MAX_UNCHECKED_BYTES, storage.getFreeBytes() / 64));
   }
 
-  private void awaitRelease(long bytes) {
+  /**
+   * Each measurement follows the read of {@code totalBytes}, so a concurrent write is in at least
+   * one of them. A waiting write reserves nothing, or the waiting ones would hold each other.
+   */
+  private void awaitRelease(long bytes, long totalBytes) {
     long startNanos = clock.getNanoTime();
     while (true) {
       Inventory inventory = storage.listInventory();
@@ -72,18 +89,23 @@ public final class SpaceGuard {
         return;
       }
       capacityBytes = space.capacityBytes();
-      if (space.computeShortageBytes(MIN_FREE_FRACTION) + bytes <= 0) {
+      if (space.computeShortageBytes(MIN_FREE_FRACTION) + totalBytes <= 0) {
         return;
       }
-      // The leader releases nothing for a worker that lacks a disk.
-      if (!space.hasAllDisks()
-          || clock.getSecondsSince(startNanos) > RELEASE_TIMEOUT.toSeconds()
-          || !reportLowSpace(inventory)) {
-        long waitNanos = Math.max(POLL_INTERVAL.toNanos(), clock.getNanoTime() - startNanos);
-        retryNanos = clock.getNanoTime() + RETRY_DELAY_RATIO * waitNanos;
-        return;
+      reservedBytes.addAndGet(-bytes);
+      try {
+        // The leader releases nothing for a worker that lacks a disk.
+        if (!space.hasAllDisks()
+            || clock.getSecondsSince(startNanos) > RELEASE_TIMEOUT.toSeconds()
+            || !reportLowSpace(inventory)) {
+          long waitNanos = Math.max(POLL_INTERVAL.toNanos(), clock.getNanoTime() - startNanos);
+          retryNanos = clock.getNanoTime() + RETRY_DELAY_RATIO * waitNanos;
+          return;
+        }
+        clock.sleep(POLL_INTERVAL);
+      } finally {
+        totalBytes = reservedBytes.addAndGet(bytes);
       }
-      clock.sleep(POLL_INTERVAL);
     }
   }
 

@@ -66,7 +66,7 @@ public final class Worker implements AutoCloseable {
     DiskGuard diskGuard = node.addService(new DiskGuard(node, storage, readFileSystemId));
     storage.setDiskCheck(diskGuard);
     SpaceGuard spaceGuard = new SpaceGuard(node, storage);
-    node.getDisks().forEach(disk -> disk.setSpaceGuard(spaceGuard::awaitSpace));
+    node.getDisks().forEach(disk -> disk.setSpaceGuard(spaceGuard::reserveSpace));
     ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
     fragments =
         node.addService(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.io.Futures;
 import dev.trivet.node.Node;
 import dev.trivet.node.SpaceGuard;
+import dev.trivet.storage.Storage;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,34 @@ class EarlyReleaseTest extends ModelFixture {
     getClient().assertRows("TABLE t", "1");
   }
 
+  /** Bug 2820. */
+  @Test
+  void unfinishedWritesCountAsUsedSpace() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    Node worker = cluster.getNode("worker-0");
+    worker.getDisks().forEach(disk -> disk.setMaxFreeBytes(100 << 20));
+    AtomicInteger reportCount = new AtomicInteger();
+    cluster
+        .getNode(COORDINATOR)
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof SpaceGuard.ReportLowSpace) {
+                reportCount.incrementAndGet();
+              }
+            });
+    Storage storage = cluster.getWorker("worker-0").getStorage();
+    SpaceGuard guard = new SpaceGuard(worker, storage);
+    long writeBytes = storage.getFreeBytes() * 6 / 10;
+
+    guard.reserveSpace(writeBytes).run();
+    Runnable endWrite = guard.reserveSpace(writeBytes);
+    assertThat(reportCount).hasValue(0);
+    guard.reserveSpace(writeBytes).run();
+    assertThat(reportCount).hasPositiveValue();
+    endWrite.run();
+  }
+
   @Test
   void writeAwaitsALateReplyToItsReportOfLowSpace() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(2));
@@ -64,7 +93,7 @@ class EarlyReleaseTest extends ModelFixture {
                 Futures.await(secondReport);
               }
             });
-    new SpaceGuard(worker, cluster.getWorker("worker-0").getStorage()).awaitSpace(1L << 60);
+    new SpaceGuard(worker, cluster.getWorker("worker-0").getStorage()).reserveSpace(1L << 60).run();
     assertThat(reportCount).hasValueGreaterThan(1);
   }
 }

@@ -30,7 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -73,7 +73,7 @@ public final class Disk {
   private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
   private final InjectedFaults faults = new InjectedFaults();
   private final List<Runnable> rootChecks = new CopyOnWriteArrayList<>();
-  private volatile LongConsumer spaceGuard = _ -> {};
+  private volatile LongFunction<Runnable> spaceGuard = _ -> () -> {};
 
   /** Opens or creates an unthrottled disk. */
   public Disk(Path root) {
@@ -192,8 +192,11 @@ public final class Disk {
     faults.capacityBytes = capacityBytes;
   }
 
-  /** Sets a call that may delay each append in a subdirectory, and gets its byte count. */
-  public void setSpaceGuard(LongConsumer guard) {
+  /**
+   * Sets a call that may delay each append in a subdirectory, and gets its byte count. Its result
+   * runs when that append has ended.
+   */
+  public void setSpaceGuard(LongFunction<Runnable> guard) {
     spaceGuard = guard;
   }
 
@@ -392,13 +395,13 @@ public final class Disk {
   }
 
   /** The small files in the root never wait, because the deletion of data files needs them. */
-  void awaitSpace(String name, int length) {
-    if (name.contains("/")) {
-      spaceGuard.accept(length);
-    }
+  void reserveSpace(String name, int length, CompletableFuture<Void> append) {
+    Runnable release = name.contains("/") ? spaceGuard.apply(length) : () -> {};
     if (length > getRemainingCapacity()) {
+      release.run();
       throw createInjectedSpaceError(name);
     }
+    var _ = append.whenComplete((_, _) -> release.run());
   }
 
   private long getRemainingCapacity() {

@@ -99,9 +99,9 @@ public final class DiskFile implements AutoCloseable {
   private synchronized CompletableFuture<Void> submitAppend(
       byte[] data, int offset, int length, IoAccount account) {
     disk.checkWritable(name);
-    disk.awaitSpace(name, length);
     DiskRequest request =
         createRequest(true, List.of(new FileSpan(size, offset, length)), data, account);
+    disk.reserveSpace(name, length, request.completion);
     appends = CompletableFuture.allOf(appends, request.completion);
     size = getSize() + length;
     disk.getQueue().submit(request);
