@@ -72,6 +72,18 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE TABLE copy AS TABLE secret_view | REVOKE SELECT ON secret_view FROM @user; DROP VIEW secret_view | SELECT 1
           INSERT INTO orders VALUES (3) | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DELETE FROM orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          ALTER TABLE orders DROP price | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          ALTER TABLE orders ALTER price TYPE bigint USING price * 100 | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          ALTER TABLE orders ALTER price SET DEFAULT 1 | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          ALTER TABLE archive SET SCHEMA @a | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          CREATE TABLE @a.copy AS SELECT 1 AS id | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          CREATE VIEW @a.constant AS SELECT 1 | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          CREATE OR REPLACE VIEW @b.order_view AS SELECT 1 AS id | ALTER SCHEMA @b RENAME TO @old | SELECT 1
+          DROP VIEW order_view | ALTER SCHEMA @b RENAME TO @old | SELECT 1
+          DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders | ALTER SCHEMA @b RENAME TO @old | SELECT 1
+          CREATE MATERIALIZED VIEW @a.stored AS TABLE archive; COMMIT; INSERT INTO archive VALUES (1); COMMIT; BEGIN; REFRESH MATERIALIZED VIEW stored | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           CREATE TEMP TABLE copy AS TABLE secrets | REVOKE SELECT ON secrets FROM @user | SELECT 1
           CREATE VIEW own AS TABLE secrets; INSERT INTO archive TABLE own | REVOKE SELECT ON secrets FROM @user | SELECT 1
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders; INSERT INTO @b.orders VALUES (9, 9) | UNDROP TABLE @b.orders; ALTER TABLE @b.orders DROP id; DROP TABLE @b.orders | SELECT 1

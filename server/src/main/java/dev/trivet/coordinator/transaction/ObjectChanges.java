@@ -63,6 +63,7 @@ public final class ObjectChanges {
 
   public void createView(View view, boolean replace) {
     view.dependencyIds().forEach(this::requireRelation);
+    readSet.requireSchemaName(view.getKey());
     if (replace) {
       requireViewAndDependents(view);
     }

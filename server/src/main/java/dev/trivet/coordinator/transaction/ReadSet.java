@@ -87,6 +87,7 @@ final class ReadSet {
   Optional<Precondition> requireDefinition(long tableId) {
     Optional<Precondition> precondition = findTable(tableId).map(Precondition.SameDefinition::of);
     precondition.ifPresent(preconditions::add);
+    findCommittedKey(tableId).ifPresent(this::requireSchemaName);
     return precondition;
   }
 
@@ -153,6 +154,7 @@ final class ReadSet {
     findSchema(name)
         .map(schema -> firstReadSchemas.get(schema.name()))
         .ifPresent(preconditions::add);
+    requireSchemaName(name);
   }
 
   /** Requires the rows as of the first query of the table: a later query may copy none of them. */
@@ -167,10 +169,12 @@ final class ReadSet {
             });
   }
 
-  /** Requires that the table's schema keeps its name, which a copy of the schema could take. */
-  void requireSchemaName(long tableId) {
-    findCommittedKey(tableId)
-        .flatMap(this::findSchema)
+  /**
+   * Requires that the schema of {@code relationKey} keeps its name, which a copy of the schema
+   * could take. Every requirement of a relation or of its name includes this one.
+   */
+  void requireSchemaName(String relationKey) {
+    findSchema(relationKey)
         .filter(schema -> !schema.isTemporary())
         .ifPresent(
             schema -> preconditions.add(new Precondition.SameSchema(schema.name(), schema.id())));
@@ -186,6 +190,7 @@ final class ReadSet {
     if (table != null) {
       requireDefinition(table.id());
     }
+    requireSchemaName(name);
   }
 
   /** Covers every view that dropping or replacing the relation would drop or change. */

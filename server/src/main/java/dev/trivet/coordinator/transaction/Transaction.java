@@ -243,7 +243,6 @@ public final class Transaction implements AutoCloseable {
   public Load beginLoad(long tableId, @Nullable String label) {
     transactions.applyBackpressure(tableId);
     Optional<Precondition> boundDefinition = getReadSet().requireDefinition(tableId);
-    readSet.requireSchemaName(tableId);
     try (CatalogSnapshot snapshot =
         openSnapshot(state -> boundDefinition.ifPresent(bound -> bound.checkState(state)))) {
       if (label != null) {
@@ -286,7 +285,6 @@ public final class Transaction implements AutoCloseable {
   /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
   public RowChange beginRowChange(Table table, DeletionQueries queries) {
     getReadSet().requireDefinition(table.id());
-    readSet.requireSchemaName(table.id());
     readSet.findCommittedKey(table.id()).ifPresent(readSet::requireReadRelation);
     boolean hasFixedSnapshot = repeatableRead && (hasQueried || !stagedChanges.isEmpty());
     CompactionBarrier barrier = transactions.getBarrier(table);
