@@ -51,10 +51,30 @@ class RepeatableSampleTest extends ClusterFixture {
       client.execute("ALTER TABLE t ADD note text");
       assertThat(client.selectRows(query)).isEqualTo(expected);
 
+      client.execute("ALTER TABLE t ADD weight float8 DEFAULT random(), ADD kind int DEFAULT 3");
+      assertThat(client.selectRows(query)).isEqualTo(expected);
+      client.execute("ALTER TABLE t DROP weight");
+      assertThat(client.selectRows(query)).isEqualTo(expected);
+
       client.execute("ALTER TABLE t DROP amount");
       List<String> actual = client.selectRows(query);
       ExpectedFailure.assertBugShows(
           2682, "expected", () -> assertThat(actual).isEqualTo(expected));
+    }
+  }
+
+  @Test
+  void filledColumnsOrderRowsThatAreOtherwiseEqual() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE TABLE t AS SELECT i % 2 AS kind FROM generate_series(1, 4000) i");
+      client.execute("ALTER TABLE t ADD id uuid DEFAULT gen_random_uuid()");
+      String query = "SELECT kind, id FROM t TABLESAMPLE BERNOULLI (10) REPEATABLE (1) ORDER BY id";
+      List<String> expected = client.selectRows(query);
+      assertThat(expected).hasSizeBetween(300, 500);
+
+      client.execute("ALTER TABLE t ADD weight float8 DEFAULT random(), SET DISTRIBUTED BY (id)");
+      assertThat(client.selectRows(query)).isEqualTo(expected);
     }
   }
 

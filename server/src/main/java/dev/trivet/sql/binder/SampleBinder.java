@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.ColumnIds;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
@@ -10,6 +11,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.SqlExpression;
@@ -49,26 +51,45 @@ record SampleBinder(BindContext context, FromItem.SampledTable sample, Scope sco
     PlanNode rows =
         sample.seed() == null
             ? filterByAddress(scan, address, fraction)
-            : filterByValues(scan, table.layout().keyIndexes(), fraction);
+            : filterByValues(scan, table, fraction);
     return new Source(Plans.select(rows, scan.outputs()), source.namespace(), List.of(), List.of());
   }
 
-  /** Partitioning by the columns of {@code keyIndexes} too keeps the rows on their workers. */
-  private PlanNode filterByValues(PlanNode.Scan scan, List<Integer> keyIndexes, Constant fraction) {
+  /**
+   * Columns that were added with a default only order the rows of one digest, so adding one keeps
+   * the sample. Partitioning by the distribution key too keeps the rows on their workers.
+   */
+  private PlanNode filterByValues(PlanNode.Scan scan, Table table, Constant fraction) {
+    ColumnIds columnIds = table.getConstraints().columnIds();
+    List<Integer> ids = columnIds.listIds(scan.outputs().size());
     List<Expression> values = new ArrayList<>(List.of(bindSeed()));
-    values.addAll(scan.outputs());
-    Column digest = context.getPlans().allocate("row_digest", DataType.TEXT);
-    Expression digestCall =
-        context.getTyping().resolveCall("digest_row", values.toArray(Expression[]::new));
-    List<Column> keys = keyIndexes.stream().map(scan.outputs()::get).toList();
+    List<Expression> digestCalls = new ArrayList<>();
+    for (int index = 0; index < ids.size(); index++) {
+      Column column = scan.outputs().get(index);
+      if (columnIds.fillHashes().containsKey(ids.get(index))) {
+        digestCalls.add(context.getTyping().resolveCall("digest_row", column));
+      } else {
+        values.add(column);
+      }
+    }
+    digestCalls.addFirst(context.getTyping().resolveCall("digest_row", values));
+    List<Column> digests =
+        digestCalls.stream()
+            .map(_ -> context.getPlans().allocate("row_digest", DataType.TEXT))
+            .toList();
+    List<Column> keys =
+        table.layout().keyIndexes().stream()
+            .map(scan.outputs()::get)
+            .filter(values::contains)
+            .toList();
     PlanNode ranked =
         Plans.rank(
             context.getPlans(),
-            Plans.extend(scan, List.of(digest), List.of(digestCall)),
+            Plans.extend(scan, digests, digestCalls),
             "row_number",
-            Plans.concatenate(keys, List.of(digest)),
-            List.of());
-    return filterRows(ranked, List.of(fraction, digest, ranked.outputs().getLast()));
+            Plans.concatenate(keys, List.of(digests.getFirst())),
+            digests.stream().skip(1).map(digest -> new SortKey(digest, false, false)).toList());
+    return filterRows(ranked, List.of(fraction, digests.getFirst(), ranked.outputs().getLast()));
   }
 
   private PlanNode filterByAddress(
