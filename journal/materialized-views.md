@@ -45,3 +45,6 @@ view, which bounds its gain for a view of many rows. Rewriting only the changed 
 Matching whole plans by fingerprint would serve only the view's own text, which the result cache does already.
 `StateRollup` compares both aggregates as filters of cross products, and adds the query's other tables to the state.
 It reads the state and not the view's rows, so that an average can be regrouped and a stale view still serves.
+
+**The lead that a state row over 4 MiB has no fallback is refuted.** Its load fails inside `ViewRefresh.refreshFromStates`, after which the view's own plan
+runs. `LargeViewStateTest` has such a row: the refresh is `full`, and merges again once the row fits.
