@@ -6,6 +6,8 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.Casts;
+import dev.trivet.expression.ConstantFolder;
+import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.expression.text.TextFormat;
 import dev.trivet.expression.value.Constants;
 import dev.trivet.plan.Expression;
@@ -17,8 +19,10 @@ import dev.trivet.sql.parser.SqlParser;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Binds the defaults of one table's columns. */
 final class DefaultBinder {
@@ -28,6 +32,7 @@ final class DefaultBinder {
   private final BindContext context;
   private final Table table;
   private final Map<Integer, Expression> valuesByColumn = new HashMap<>();
+  private final Set<Integer> checkedIndexes = new HashSet<>();
 
   DefaultBinder(BindContext context, Table table) {
     this.context = context;
@@ -41,6 +46,25 @@ final class DefaultBinder {
     return stored == null
         ? Constant.ofNull(column.type())
         : valuesByColumn.computeIfAbsent(columnIndex, _ -> bindDefault(context, stored, column));
+  }
+
+  /**
+   * Like {@link #bindColumn}, for a statement that assigns the default. As in PostgreSQL, an
+   * immutable default that fails raises its error even if the statement writes no row.
+   */
+  Expression bindAssignedColumn(int columnIndex) {
+    Expression value = bindColumn(columnIndex);
+    if (context.needsVirtualRows()
+        && ExpressionProperties.canFail(value)
+        && !ExpressionProperties.isVolatile(value)
+        && checkedIndexes.add(columnIndex)) {
+      BindContext binding = context.createRebinding(false);
+      binding.getTyping().enableFoldingMarkers();
+      if (FoldingMarkers.isImmutable(new DefaultBinder(binding, table).bindColumn(columnIndex))) {
+        Constant _ = ConstantFolder.evaluate(value);
+      }
+    }
+    return value;
   }
 
   /** Checks the default {@code sql}, and returns what the catalog stores: nothing for NULL. */

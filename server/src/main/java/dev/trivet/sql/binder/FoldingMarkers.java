@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Nodes from which {@link DeclaredTypes} derives the result of PostgreSQL's constant folding. They
  * change no value, survive the rebuilding of an expression, and have forms that no text is bound
- * to. Only the binding that decides the types of CREATE TABLE AS has them, and its plan never runs.
+ * to. Only the bindings that decide the types of CREATE TABLE AS and that check a default have
+ * them, and their plans never run.
  */
 final class FoldingMarkers {
   /** The text of these types depends on settings. */
@@ -59,6 +60,11 @@ final class FoldingMarkers {
     return ConstantFolder.fold(replaceUnfolded(expression)) instanceof Constant value
         ? value
         : null;
+  }
+
+  /** Returns whether {@code expression} reads no column, and no value of run time. */
+  static boolean isImmutable(Expression expression) {
+    return Expressions.findColumns(replaceUnfolded(expression)).isEmpty();
   }
 
   /** Returns whether PostgreSQL declares this call, or an implicit cast of an argument, STABLE. */

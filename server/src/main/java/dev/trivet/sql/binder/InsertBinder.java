@@ -48,7 +48,7 @@ final class InsertBinder {
       values.add(
           assigned.contains(index)
               ? Constant.ofNull(layouts.get(index).type())
-              : defaults.bindColumn(index));
+              : defaults.bindAssignedColumn(index));
     }
     for (int index = 0; index < source.columns().size(); index++) {
       ColumnLayout target = layouts.get(targets.get(index));
@@ -87,7 +87,8 @@ final class InsertBinder {
             .map(target -> context.getPlans().allocate(target.name(), target.type()))
             .toList();
     return new ValuesBinder(context, Scope.EMPTY)
-        .bindForAssignment(values, columns, index -> defaults.bindColumn(targets.get(index)));
+        .bindForAssignment(
+            values, columns, index -> defaults.bindAssignedColumn(targets.get(index)));
   }
 
   private void checkColumnCount(int valueCount, int targetCount) {

@@ -143,11 +143,11 @@ final class MergeBinder {
             .bindForAssignment(
                 insert.values(),
                 indexes.stream().map(target.columns()::get).toList(),
-                index -> defaults.bindColumn(indexes.get(index)));
+                index -> defaults.bindAssignedColumn(indexes.get(index)));
     List<Expression> values = new ArrayList<>();
     for (int column = 0; column < getTableColumns().size(); column++) {
       int index = indexes.subList(0, assigned.size()).indexOf(column);
-      values.add(index < 0 ? defaults.bindColumn(column) : assigned.get(index));
+      values.add(index < 0 ? defaults.bindAssignedColumn(column) : assigned.get(index));
     }
     return values;
   }

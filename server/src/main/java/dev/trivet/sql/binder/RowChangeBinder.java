@@ -151,7 +151,7 @@ record RowChangeBinder(BindContext context, Table table, DefaultBinder defaults)
             .bindForAssignment(
                 assignments.stream().map(Statement.Assignment::value).toList(),
                 assignedIndexes.stream().map(target.columns()::get).toList(),
-                index -> defaults.bindColumn(List.copyOf(assignedIndexes).get(index)))
+                index -> defaults.bindAssignedColumn(List.copyOf(assignedIndexes).get(index)))
             .iterator();
     assignedIndexes.forEach(index -> values.set(index, assignedValues.next()));
     return values;
