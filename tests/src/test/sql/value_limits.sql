@@ -107,3 +107,69 @@ SELECT '1.5 us'::interval, '2.5 us'::interval, '-1.5 us'::interval, '1.51 us'::i
 SELECT avg(x * 0), sum(x * 0) FROM limits WHERE id = 0;
 --> 0|-0
 DROP TABLE limits, shares;
+
+-- A date after the last timestamp is greater than every timestamp.
+CREATE TABLE late_dates (id int, day date, stamp timestamp, instant timestamptz);
+INSERT INTO late_dates VALUES (1, '999999-12-31', '2024-01-01', '2024-01-01 00:00+00'), (2, '2024-01-01', '294246-12-31 23:59:59.999999', '294246-12-31 23:59:59.999999+00'), (3, '888888-01-01', NULL, NULL), (4, NULL, '2024-01-01 12:00', '2023-12-31 12:00+00');
+SELECT a.id, b.id, a.day > b.stamp, a.day = b.instant, b.instant <= a.day FROM late_dates a, late_dates b;
+--> 1|1|t|f|t
+--> 1|2|t|f|t
+--> 1|3|NULL|NULL|NULL
+--> 1|4|t|f|t
+--> 2|1|f|t|t
+--> 2|2|f|f|f
+--> 2|3|NULL|NULL|NULL
+--> 2|4|f|f|t
+--> 3|1|t|f|t
+--> 3|2|t|f|t
+--> 3|3|NULL|NULL|NULL
+--> 3|4|t|f|t
+--> 4|1|NULL|NULL|NULL
+--> 4|2|NULL|NULL|NULL
+--> 4|3|NULL|NULL|NULL
+--> 4|4|NULL|NULL|NULL
+SELECT a.id, b.id FROM late_dates a JOIN late_dates b ON a.day = b.stamp;
+--> 2|1
+SELECT a.id, b.id FROM late_dates a JOIN late_dates b ON a.day > b.stamp;
+--> 1|1
+--> 1|2
+--> 1|4
+--> 3|1
+--> 3|2
+--> 3|4
+SELECT id FROM late_dates WHERE day NOT IN (SELECT stamp FROM late_dates WHERE stamp IS NOT NULL);
+--> 1
+--> 3
+SELECT id, stamp < date '999999-12-31', instant >= date '999999-12-31', nullif(day, stamp) FROM late_dates;
+--> 1|t|f|999999-12-31
+--> 2|t|f|2024-01-01
+--> 3|NULL|NULL|888888-01-01
+--> 4|t|f|NULL
+SELECT id FROM late_dates WHERE stamp < date '999999-12-31';
+--> 1
+--> 2
+--> 4
+SELECT day > stamp, count(*) FROM late_dates GROUP BY day > stamp;
+--> NULL|2
+--> f|1
+--> t|1
+SET TIME ZONE 'Etc/GMT-12';
+SELECT a.id, b.id, a.day > b.instant, a.day = b.instant FROM late_dates a, late_dates b;
+--> 1|1|t|f
+--> 1|2|t|f
+--> 1|3|NULL|NULL
+--> 1|4|t|f
+--> 2|1|f|f
+--> 2|2|f|f
+--> 2|3|NULL|NULL
+--> 2|4|f|t
+--> 3|1|t|f
+--> 3|2|t|f
+--> 3|3|NULL|NULL
+--> 3|4|t|f
+--> 4|1|NULL|NULL
+--> 4|2|NULL|NULL
+--> 4|3|NULL|NULL
+--> 4|4|NULL|NULL
+SET TIME ZONE 'UTC';
+DROP TABLE late_dates;

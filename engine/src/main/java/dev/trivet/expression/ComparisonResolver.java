@@ -9,6 +9,8 @@ import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.datetime.DateTimes;
+import dev.trivet.expression.function.SaturatingDateCasts;
 import dev.trivet.expression.value.Comparison;
 import dev.trivet.expression.value.Constants;
 import dev.trivet.expression.value.NumericMath;
@@ -21,6 +23,7 @@ import dev.trivet.plan.Expressions;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -152,6 +155,15 @@ public final class ComparisonResolver {
       return operand.type().kind() == Kind.CHAR && !operand.type().storesPadding()
           ? operand
           : Casts.convert(Casts.convert(operand, type, zone), TEXT, zone);
+    }
+    if (operand.type().kind() == Kind.DATE && DateTimes.isTimestamp(type)) {
+      boolean needsZone =
+          type.kind() == Kind.TIMESTAMPTZ && !zone.normalized().equals(ZoneOffset.UTC);
+      String function =
+          needsZone
+              ? SaturatingDateCasts.TIMESTAMPTZ_FUNCTION
+              : SaturatingDateCasts.TIMESTAMP_FUNCTION;
+      return Casts.convert(Functions.resolve(function, List.of(operand), zone), type, zone);
     }
     return operand.type().isKeyCompatible(type) ? operand : Casts.convert(operand, type, zone);
   }

@@ -15,6 +15,7 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.expression.function.FunctionRegistry;
 import dev.trivet.expression.function.Implementation;
+import dev.trivet.expression.function.SaturatingDateCasts;
 import dev.trivet.expression.kernel.BlendEvaluator;
 import dev.trivet.expression.kernel.BufferLimits;
 import dev.trivet.expression.kernel.CalendarKey;
@@ -30,6 +31,7 @@ import dev.trivet.expression.kernel.LongArithmeticEvaluator;
 import dev.trivet.expression.kernel.LongExtremeEvaluator;
 import dev.trivet.expression.kernel.NumericCacheEvaluator;
 import dev.trivet.expression.kernel.PackedEqualityEvaluator;
+import dev.trivet.expression.kernel.SaturatingDateEvaluator;
 import dev.trivet.expression.kernel.StringKernels;
 import dev.trivet.expression.kernel.WideArithmeticEvaluator;
 import dev.trivet.expression.value.Comparison;
@@ -172,6 +174,9 @@ public final class ExpressionCompiler {
     }
     if (call.function().equals(Expressions.PHYSICAL_VALUE_FUNCTION)) {
       return arguments.getFirst();
+    }
+    if (SaturatingDateCasts.isTimestampCall(call)) {
+      return new SaturatingDateEvaluator(arguments.getFirst());
     }
     boolean isGreatest = call.function().equals("greatest");
     if ((isGreatest || call.function().equals("least")) && call.type().isOrderedLong()) {

@@ -3,7 +3,9 @@ package dev.trivet.expression;
 import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.function.SaturatingDateCasts;
 import dev.trivet.expression.value.Comparison;
+import dev.trivet.expression.value.TypeRanges;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import dev.trivet.plan.Expression.Cast;
@@ -47,9 +49,15 @@ final class OperandRewrites {
     if (timestamp instanceof Cast cast && cast.argument().type().equals(DataType.DATE)) {
       return cast.argument();
     }
+    if (SaturatingDateCasts.isTimestampCall(timestamp)) {
+      return ((Call) timestamp).arguments().getFirst();
+    }
     if (timestamp instanceof Constant constant) {
       Long microseconds = constant.longValue();
-      return microseconds != null && microseconds % MICROSECONDS_PER_DAY == 0
+      // A saturated constant stands for many dates.
+      return microseconds != null
+              && TypeRanges.contains(DataType.TIMESTAMP, microseconds)
+              && microseconds % MICROSECONDS_PER_DAY == 0
           ? Constant.ofLong(DataType.DATE, microseconds / MICROSECONDS_PER_DAY)
           : null;
     }

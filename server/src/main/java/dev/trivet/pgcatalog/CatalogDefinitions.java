@@ -27,7 +27,14 @@ final class CatalogDefinitions {
 
   private static final Properties ADDED_COLUMNS = readProperties("added-columns.properties");
 
+  private static final Properties POSTGRES_OBJECTS = readProperties("postgres-objects.properties");
+
   private CatalogDefinitions() {}
+
+  /** Returns the entries of PostgreSQL's built-in {@code types} or {@code relations}. */
+  static List<String> listPostgresObjects(String kind) {
+    return List.of(POSTGRES_OBJECTS.getProperty(kind).split(", ", -1));
+  }
 
   /** Returns the columns that {@code qualifiedName} had in catalog format {@code systemVersion}. */
   static List<String> listColumnNames(String qualifiedName, int systemVersion) {

@@ -97,6 +97,9 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
                   new RelationOids(source, new ObjectListing(source))
                       .streamRows(arguments.getFirst(), name.equals(RelationOids.CAST_NAME))));
     }
+    if (TypeOids.isReadBy(name)) {
+      return Optional.of(createTable(TypeOids.COLUMNS, TypeOids::streamRows));
+    }
     return PrivilegeFunction.findFunction(name, arguments.size())
         .map(
             function ->

@@ -2,6 +2,7 @@ package dev.trivet.pgcatalog;
 
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectKind;
+import dev.trivet.catalog.Schema;
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.value.Strings;
 import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
@@ -66,10 +67,15 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
     }
     // Clients name tables of PostgreSQL's catalog that this one lacks.
     Optional<? extends CatalogObject> relation =
-        requiresRelation && !name.name().startsWith("pg_")
+        requiresRelation && !isPostgresRelation(name)
             ? Optional.of(resolver.getObject(ObjectKind.TABLE, name))
             : resolver.findRelation(name);
     return relation.map(found -> objects.getOid(found.id()));
+  }
+
+  private static boolean isPostgresRelation(QualifiedName name) {
+    return (name.schema() == null || name.schema().equals(Schema.CATALOG_NAME))
+        && CatalogDefinitions.listPostgresObjects("relations").contains(name.name());
   }
 
   /** Returns what {@link #FUNCTION_BODY} computes from {@code name}. */

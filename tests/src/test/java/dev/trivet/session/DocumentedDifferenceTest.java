@@ -1,9 +1,5 @@
 package dev.trivet.session;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.trivet.benchmark.Jdbc;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -41,25 +37,17 @@ class DocumentedDifferenceTest extends SqlClientTestBase {
   }
 
   @Test
-  void dateBeyondAllTimestampsIsCompared() {
-    String query =
-        "SELECT d > t FROM (VALUES (date '999999-12-31', timestamp '2024-01-01'), (NULL, NULL)) v (d, t) WHERE d IS NOT NULL";
-    ExpectedFailure.assertBugShows(
-        2247,
-        "timestamp out of range",
-        () -> assertThat(Jdbc.queryStrings(client.connection(), query)).containsExactly("t"));
+  void unknownTypeOrSchemaNameIsAnError() {
+    client.assertError("SELECT 'missing'::regtype", "42704");
+    client.assertError("SELECT 'missing'::regnamespace", "3F000");
   }
 
   @Test
-  void unknownTypeOrSchemaNameIsAnError() {
-    ExpectedFailure.assertBugShows(
-        2601,
-        "Expecting actual not to be null",
-        () -> client.assertError("SELECT 'missing'::regtype", "42704"));
-    ExpectedFailure.assertBugShows(
-        2601,
-        "Expecting actual not to be null",
-        () -> client.assertError("SELECT 'missing'::regnamespace", "3F000"));
+  void dateBeyondAllTimestampsIsCompared() throws SQLException {
+    client.assertRows(
+        "SELECT d > t FROM (VALUES (date '999999-12-31', timestamp '2024-01-01'), (NULL, NULL)) v (d, t) WHERE d IS NOT NULL",
+        "t");
+    client.assertError("SELECT date '999999-12-31'::timestamp", "22008");
   }
 
   @Test

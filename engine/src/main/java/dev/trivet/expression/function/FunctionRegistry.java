@@ -1,6 +1,7 @@
 package dev.trivet.expression.function;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.datetime.IntervalQualifier;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import java.util.ArrayList;
@@ -17,6 +18,24 @@ import java.util.function.ToLongFunction;
 
 /** The overloads of all functions and operators that {@code RowEvaluator} runs. */
 public final class FunctionRegistry {
+  /** The functions that implement casts, operators and clauses. A statement cannot name them. */
+  public static final Set<String> INTERNAL_NAMES =
+      Set.of(
+          "check_scale",
+          "convert_to_char",
+          "convert_to_name",
+          "convert_to_oid",
+          "digest_row",
+          "format_text",
+          "is_null",
+          "parse_text",
+          "require_object",
+          "similar_to",
+          IntervalQualifier.FUNCTION,
+          SampleFunction.NAME,
+          SaturatingDateCasts.TIMESTAMP_FUNCTION,
+          SaturatingDateCasts.TIMESTAMPTZ_FUNCTION);
+
   private static final FunctionRegistry INSTANCE = createRegistry();
 
   private final Map<String, List<Overload>> overloads = new HashMap<>();
@@ -33,6 +52,7 @@ public final class FunctionRegistry {
     StringFunctions.register(registry);
     PatternFunctions.register(registry);
     DateTimeFunctions.register(registry);
+    SaturatingDateCasts.register(registry);
     TimeFunctions.register(registry);
     UuidFunctions.register(registry);
     SystemTypeFunctions.register(registry);

@@ -12,8 +12,8 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The internal functions behind casts to {@code "char"}, {@code name}, {@code oid} and {@code
- * regclass}, whose values are a TEXT or an integer.
+ * The internal functions behind casts to {@code "char"}, {@code name}, {@code oid}, {@code
+ * regclass} and similar types, whose values are a TEXT or an integer.
  */
 final class SystemTypeFunctions {
   private static final long MAX_OID = 0xFFFF_FFFFL;
@@ -36,9 +36,9 @@ final class SystemTypeFunctions {
         .define("convert_to_oid", BIGINT, BIGINT, BIGINT)
         .computeLong(row -> convertToOid(row.getLong(0), row.getLong(1)));
     registry
-        .define("require_relation", INTEGER, INTEGER, TEXT)
+        .define("require_object", INTEGER, INTEGER, TEXT, TEXT)
         .acceptNulls()
-        .computeObject(SystemTypeFunctions::requireRelation);
+        .computeObject(SystemTypeFunctions::requireObject);
   }
 
   /** A {@code "char"} is one byte. Its text is an octal escape unless the byte is ASCII. */
@@ -65,10 +65,17 @@ final class SystemTypeFunctions {
   }
 
   /** Returns the OID that was found for a name, or throws if there is only the name. */
-  private static @Nullable BigDecimal requireRelation(Arguments row) {
+  private static @Nullable BigDecimal requireObject(Arguments row) {
     if (row.isNull(0) && !row.isNull(1)) {
+      String kind = row.getString(2);
+      SqlState state =
+          switch (kind) {
+            case "relation" -> SqlState.UNDEFINED_TABLE;
+            case "schema" -> SqlState.INVALID_SCHEMA_NAME;
+            default -> SqlState.UNDEFINED_OBJECT;
+          };
       throw new TrivetException(
-          SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(row.getString(1)));
+          state, "%s \"%s\" does not exist".formatted(kind, row.getString(1)));
     }
     return row.isNull(0) ? null : BigDecimal.valueOf(row.getLong(0));
   }

@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.estimate;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.function.SaturatingDateCasts;
 import dev.trivet.optimizer.rewrite.Predicates;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -102,6 +103,10 @@ final class Selectivity {
       case Column column -> columns.apply(column);
       case Cast cast when sampledCounts.applyAsDouble(cast) == Double.POSITIVE_INFINITY ->
           describe(cast.argument()).mapValues();
+      case Call call
+          when SaturatingDateCasts.isTimestampCall(call)
+              && sampledCounts.applyAsDouble(call) == Double.POSITIVE_INFINITY ->
+          describe(call.arguments().getFirst()).mapValues();
       case Coalesce coalesce ->
           ColumnEstimate.mergeAlternatives(
                   coalesce.arguments().stream().map(this::describe).toList())

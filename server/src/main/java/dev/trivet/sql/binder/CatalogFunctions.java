@@ -21,6 +21,10 @@ final class CatalogFunctions {
           "pg_get_viewdef",
           "pg_partition_ancestors");
 
+  /** By the function of a cast from a name, the kind of object that it looks up. */
+  private static final Map<String, String> OBJECT_KINDS =
+      Map.of("regclassin", "relation", "regtypein", "type", "regnamespacein", "schema");
+
   private final BindContext context;
 
   CatalogFunctions(BindContext context) {
@@ -41,15 +45,24 @@ final class CatalogFunctions {
         .getVirtualTables()
         .findFunctionBody(name, arguments.size())
         .map(body -> expandBody(body, createScope(name, arguments)))
-        .map(result -> requireRelation(name, arguments, result))
+        .map(result -> requireObject(name, arguments, result))
         .map(result -> identifiers.recordCall(name, result));
   }
 
-  /** A constant name was checked when its row was listed. */
-  private Expression requireRelation(String name, List<Expression> arguments, Expression oid) {
-    return name.equals("regclassin") && !Expressions.findColumns(arguments.getFirst()).isEmpty()
-        ? context.getTyping().resolveCall("require_relation", oid, arguments.getFirst())
-        : oid;
+  /** Makes a cast raise an error for a name that has no {@code oid}. */
+  private Expression requireObject(String name, List<Expression> arguments, Expression oid) {
+    String kind = OBJECT_KINDS.get(name);
+    // The constant name of a relation was checked when its row was listed.
+    if (kind == null
+        || (name.equals("regclassin") && Expressions.findColumns(arguments.getFirst()).isEmpty())) {
+      return oid;
+    }
+    Typing typing = context.getTyping();
+    return typing.resolveCall(
+        "require_object",
+        oid,
+        typing.castExplicitly(arguments.getFirst(), DataType.TEXT),
+        Expression.Constant.ofString(DataType.TEXT, kind));
   }
 
   /** Returns whether the first argument of a call may be the name of a relation. */

@@ -4,6 +4,7 @@ import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getPosition;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.expression.function.FunctionRegistry;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
@@ -25,11 +26,19 @@ import dev.trivet.sql.parser.PostgresParser.TrimContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Converts function calls, including those whose arguments are separated by keywords. */
 final class CallBuilder {
   private static final Set<String> FUNCTION_SCHEMAS = Set.of("pg_catalog", "information_schema");
+
+  /** The names under which the binder receives other syntax than a call. */
+  private static final Set<String> SYNTAX_FUNCTIONS =
+      Set.of(
+          "array_subscript", "ilike", "is_not_distinct_from", "not", SqlExpression.FIELD_SELECTION);
+
+  private static final Pattern OPERATOR_NAME = Pattern.compile("\\p{Punct}+");
 
   private final ExpressionBuilder expressions;
   private final QueryBuilder queries;
@@ -102,13 +111,18 @@ final class CallBuilder {
     return FunctionCall.of(name, arguments, getPosition(context));
   }
 
-  /** A name in a schema without functions keeps its schema, so that the binder finds no match. */
+  /**
+   * A name in a schema without functions keeps its schema, and an internal name gets one, so that
+   * the binder finds no match.
+   */
   private static String getFunctionName(FunctionCallContext call) {
-    if (call.schema == null) {
-      return getName(call.functionName());
-    }
-    String schema = getName(call.schema);
-    return (FUNCTION_SCHEMAS.contains(schema) ? "" : schema + ".") + getName(call.label());
+    String schema = call.schema == null ? "pg_catalog" : getName(call.schema);
+    String name = call.schema == null ? getName(call.functionName()) : getName(call.label());
+    boolean isInternal =
+        FunctionRegistry.INTERNAL_NAMES.contains(name)
+            || SYNTAX_FUNCTIONS.contains(name)
+            || OPERATOR_NAME.matcher(name).matches();
+    return FUNCTION_SCHEMAS.contains(schema) && !isInternal ? name : schema + "." + name;
   }
 
   private @Nullable WindowDefinition buildOverClause(FunctionContext function) {

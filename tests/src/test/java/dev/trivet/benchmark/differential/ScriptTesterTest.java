@@ -26,22 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ScriptTesterTest {
-  /** The binder makes these calls from casts, IS NULL, SIMILAR TO, TABLESAMPLE and row changes. */
-  private static final Set<String> INTERNAL_FUNCTIONS =
-      Set.of(
-          "parse_text",
-          "format_text",
-          "restrict_interval",
-          "is_null",
-          "similar_to",
-          "digest_row",
-          "check_scale",
-          "convert_to_char",
-          "convert_to_name",
-          "convert_to_oid",
-          "require_relation",
-          "is_sampled");
-
   private final Grammar grammar = new Grammar();
 
   @Test
@@ -59,7 +43,7 @@ class ScriptTesterTest {
 
     assertThat(missingNames)
         .as("functions without a line in expressions.grammar or scripts.grammar")
-        .containsExactlyInAnyOrderElementsOf(INTERNAL_FUNCTIONS);
+        .containsExactlyInAnyOrderElementsOf(FunctionRegistry.INTERNAL_NAMES);
   }
 
   @Test
