@@ -26,9 +26,11 @@ abstract class MountFixture extends LoadFixture {
   static final String PARENT = "parent-file-system";
 
   void startWithMountedDisks(Integer... diskCounts) throws IOException {
-    cluster =
-        InProcessCluster.start(
-            directory, InProcessOptions.ofWorkers(diskCounts.length).withDiskCounts(diskCounts));
+    startWithMountedDisks(InProcessOptions.ofWorkers(diskCounts.length).withDiskCounts(diskCounts));
+  }
+
+  void startWithMountedDisks(InProcessOptions options) throws IOException {
+    cluster = InProcessCluster.start(directory, options);
     tableId = createTable(COORDINATOR, "t");
     cluster.getWorkerIds().forEach(cluster::killNode);
     for (Path mountPoint : listMountPoints()) {

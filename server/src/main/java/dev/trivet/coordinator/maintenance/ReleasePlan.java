@@ -52,6 +52,11 @@ final class ReleasePlan {
   /** Twice the fraction at which a worker's writes wait, so that they rarely do. */
   private static final double MIN_FREE_FRACTION = 2 * SpaceGuard.MIN_FREE_FRACTION;
 
+  /**
+   * The limit for a shortage that only substitute copies cause, because it ends with their cause.
+   */
+  static final double MIN_FREE_FRACTION_WITH_SUBSTITUTES = 1.25 * SpaceGuard.MIN_FREE_FRACTION;
+
   /** The expiry of each commit would otherwise be an entry, and cause a round. */
   private static final double EXPIRY_SLACK_FRACTION = 0.01;
 
@@ -172,6 +177,13 @@ final class ReleasePlan {
     if (missingBytes <= 0 || !space.hasAllDisks()) {
       return;
     }
+    missingBytes -=
+        Math.min(
+            sumSubstituteBytes(nodeId, inventory),
+            (MIN_FREE_FRACTION - MIN_FREE_FRACTION_WITH_SUBSTITUTES) * space.capacityBytes());
+    if (missingBytes <= 0) {
+      return;
+    }
     Map<Long, Long> unusedBytes =
         inventory.loads().stream()
             .filter(load -> !isUsed.test(load.loadId()))
@@ -188,6 +200,29 @@ final class ReleasePlan {
         Comparator.comparingLong(Share::oldestMicros),
         "worker %s has only %d of %d bytes free"
             .formatted(nodeId, space.freeBytes(), space.capacityBytes()));
+  }
+
+  /** Returns the size of the worker's sections whose buckets have their homes on other workers. */
+  private long sumSubstituteBytes(String nodeId, Inventory inventory) {
+    Map<Long, StoredLoad> storedLoads = state.getStoredLoads();
+    long substituteBytes = 0;
+    for (LoadInventory load : inventory.loads()) {
+      StoredLoad stored = storedLoads.get(load.loadId());
+      if (stored != null) {
+        List<List<String>> homes =
+            Objects.requireNonNull(state.placement())
+                .withCoarserBuckets(state.getReplicaMap(stored).getBucketCount())
+                .homes();
+        substituteBytes +=
+            load.files().stream()
+                .flatMap(file -> file.getBytesByBucket().entrySet().stream())
+                .filter(section -> stored.buckets().contains(section.getKey()))
+                .filter(section -> !homes.get(section.getKey()).contains(nodeId))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+      }
+    }
+    return substituteBytes;
   }
 
   /**

@@ -86,12 +86,17 @@ final class RepairPlan {
    * degradedIds} as the last choice of target and source. A worker's space goes to its own buckets
    * before those for which it is a substitute. Moves for balance wait while any repair has a source
    * and a target, because they would take its space and its bandwidth.
+   *
+   * <p>A substitute for a running worker displaces no retained data, because a mount or the
+   * worker's own repair may make its copy needless. Only the copy of a live load does, once the
+   * worker is among {@code overdueIds}. So the copies of retained loads come last.
    */
   static Map<Long, RepairPlan> planLoads(
       CatalogSnapshot snapshot,
       ClusterInventory inventory,
       Set<String> unwritableIds,
       Set<String> degradedIds,
+      Set<String> overdueIds,
       MoveThrottle throttle,
       MoveSpace space) {
     Map<Long, RepairPlan> plans = new LinkedHashMap<>();
@@ -108,7 +113,16 @@ final class RepairPlan {
               throttle,
               space));
     }
-    plans.values().forEach(plan -> plan.substituteRepairs.forEach(plan::planRepair));
+    Set<Long> liveIds = snapshot.getState().getLiveLoads().keySet();
+    Map<Boolean, List<RepairPlan>> plansByIsLive =
+        plans.values().stream()
+            .collect(Collectors.partitioningBy(plan -> liveIds.contains(plan.load.loadId())));
+    List<RepairPlan> livePlans = plansByIsLive.getOrDefault(true, List.of());
+    livePlans.forEach(plan -> plan.planSubstitutions(overdueIds, /* isHeld= */ false));
+    boolean hasLiveRepairs = livePlans.stream().anyMatch(plan -> plan.hasRepairs);
+    plansByIsLive
+        .getOrDefault(false, List.of())
+        .forEach(plan -> plan.planSubstitutions(Set.of(), hasLiveRepairs));
     boolean holdsMoves = plans.values().stream().anyMatch(plan -> plan.hasRepairs);
     for (RepairPlan plan : plans.values()) {
       plan.balancingMoves.forEach(move -> plan.planMove(move, holdsMoves));
@@ -222,8 +236,8 @@ final class RepairPlan {
         && inventory.getSuspectHolders(load.loadId(), bucket).isEmpty()) {
       return;
     }
-    hasRepairs |= !holders.isEmpty() && !targets.isEmpty();
     if (space.isCopying(load.loadId(), bucket)) {
+      hasRepairs |= !holders.isEmpty() && !targets.isEmpty();
       return;
     }
     // A section without a holder has a request of its own, and may be beyond repair.
@@ -258,11 +272,31 @@ final class RepairPlan {
     }
   }
 
+  /**
+   * Omits the copies that replace a running worker outside {@code overdueIds}, if {@code isHeld} or
+   * if they may cause a release.
+   */
+  private void planSubstitutions(Set<String> overdueIds, boolean isHeld) {
+    for (SectionRepair repair : substituteRepairs) {
+      boolean isAwaited =
+          currentReplicas.get(repair.bucket).stream()
+              .filter(inventory.getNodeIds()::contains)
+              .anyMatch(nodeId -> !overdueIds.contains(nodeId) && !repair.holders.contains(nodeId));
+      if (!isAwaited
+          || !(isHeld
+              || space.mayCauseRelease(
+                  listTargets(repair.holders, repair.chosen),
+                  space.getSectionBytes(load.loadId(), repair.bucket)))) {
+        planRepair(repair);
+      }
+    }
+  }
+
   private void planRepair(SectionRepair repair) {
+    List<String> targets = listTargets(repair.holders, repair.chosen);
+    hasRepairs |= !targets.isEmpty();
     if (space.tryReserveRepair(
-        listTargets(repair.holders, repair.chosen),
-        space.getSectionBytes(load.loadId(), repair.bucket),
-        copies)) {
+        targets, space.getSectionBytes(load.loadId(), repair.bucket), copies)) {
       planCopies(repair.bucket, repair.holders, repair.chosen);
     }
   }

@@ -73,6 +73,7 @@ final class Repairer {
   private final MoveThrottle throttle;
   private final CopyScheduler scheduler;
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
+  private final Map<String, Long> laggingSinceNanos = new HashMap<>();
   private final Map<String, Long> unwritableSinceNanos = new ConcurrentHashMap<>();
 
   /** The workers that are degraded, or still get back the sections that went to substitutes. */
@@ -184,9 +185,20 @@ final class Repairer {
             .filter(WorkerStatus::isDegraded)
             .map(WorkerStatus::getNodeId)
             .collect(Collectors.toSet());
+    Set<String> overdueIds =
+        laggingSinceNanos.entrySet().stream()
+            .filter(lag -> hasElapsed(lag.getValue(), timing.replacementDelay()))
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
     Map<Long, RepairPlan> plans =
         RepairPlan.planLoads(
-            snapshot, inventory, unwritableSinceNanos.keySet(), degradedIds, throttle, space);
+            snapshot,
+            inventory,
+            unwritableSinceNanos.keySet(),
+            degradedIds,
+            overdueIds,
+            throttle,
+            space);
     bypassedIds.removeIf(
         nodeId ->
             !inventory.getNodeIds().contains(nodeId)
@@ -221,6 +233,8 @@ final class Repairer {
         pinned.findPendingCopyTargets(
             new DomainSeparation(snapshot.getPlacement(), inventory.nodesById())));
     laggingIds.addAll(pinned.findUnverifiedWorkers(snapshot.getPlacement(), workers));
+    laggingSinceNanos.keySet().retainAll(laggingIds);
+    laggingIds.forEach(nodeId -> laggingSinceNanos.putIfAbsent(nodeId, clock.getNanoTime()));
     reportProgress(round, workers, inventory, laggingIds);
     return new PlannedRepairs(snapshot.getPlacement().epoch(), repairs, loadIds);
   }
