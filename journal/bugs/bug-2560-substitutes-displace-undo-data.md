@@ -12,9 +12,10 @@ worker copies only while it keeps 15% free, if the catalog has retained loads. L
 replacement delay, and their copies come first.
 
 The limit alone would not do: the next small load would release. The first version applied it only while the disk was absent, and failed after
-the mount, when the sections are still suspect and the worker still counts as unwritable.
+the mount, when the sections are still suspect and the worker still counts as unwritable. On real disks at 77%, the second one released
+30 s after the mount, by a shortage of 0.1% when the worker could rewrite its sparse files. So a running rewrite counts as free too.
 
-**Test.** `SubstituteSpaceTest`, on a cluster. It replaces the expected failure, which ran no repair and whose worker held no substitute copy.
+**Test.** `ReleasePlanTest.spaceOfARewriteCountsAsFreeUnlessTheDiskIsNearlyFull`, and `SubstituteSpaceTest` on a cluster. That replaces the expected failure, which ran no repair and whose worker held no substitute copy.
 
 **Cost.** On such full disks, live sections can have one copy for 60 s, as when a worker is down, and retained ones until there is room.
 

@@ -106,6 +106,11 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   }
 
   @Override
+  public boolean hasOpenedAllDirectories() {
+    return node.getDisks().size() == node.getConfig().dataDirectories().size();
+  }
+
+  @Override
   public boolean isRefused(Disk disk) {
     return verdicts.refusals.containsKey(disk.getRoot());
   }

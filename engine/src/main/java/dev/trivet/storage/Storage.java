@@ -59,6 +59,7 @@ import dev.trivet.storage.table.StorageMessages.RecordMissingLoads;
 import dev.trivet.storage.table.StorageMessages.RecordRemoval;
 import dev.trivet.storage.table.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.table.StorageMessages.SealLoad;
+import dev.trivet.storage.table.TableSpace;
 import dev.trivet.storage.table.TableVersion;
 import dev.trivet.storage.write.AppendPermits;
 import dev.trivet.storage.write.AppendRows;
@@ -90,6 +91,7 @@ public final class Storage implements AutoCloseable {
   private final DiskSet diskSet;
   private final SectionStore store;
   private final LegacyLoads legacyLoads;
+  private final FileRewriter rewriter;
   private final StagingArea staging;
   private final LoadSealer sealer;
   private final AppendPermits appendPermits;
@@ -154,7 +156,7 @@ public final class Storage implements AutoCloseable {
     SectionCopier copier =
         new SectionCopier(
             store, replicas, new WriteMemory(sizing, awaitCopyMemory), sizing, maintenanceAccount);
-    FileRewriter rewriter = new FileRewriter(store, copier, maintenanceAccount);
+    rewriter = new FileRewriter(store, copier, maintenanceAccount);
     transport.register(CopySections.class, copier::copySections);
     // With a limit of its own, a stalled object store cannot block the seal of a load.
     BackupService backups =
@@ -340,9 +342,16 @@ public final class Storage implements AutoCloseable {
         staging.listLoadIds(),
         historyFile.getHistory(),
         diskSet.getFreeBytes(),
-        store.measureSpace(),
+        measureSpace(),
         removalFile.getVersion(),
         removalFile.getMissingLoadIds());
+  }
+
+  /** A rewrite may start or end during the measurement. */
+  private TableSpace measureSpace() {
+    long earlierBytes = rewriter.getRewriteBytes();
+    TableSpace space = store.measureSpace();
+    return space.withRewriteBytes(Math.max(earlierBytes, rewriter.getRewriteBytes()));
   }
 
   private Inventory beginRound(BeginRound request) {

@@ -7,6 +7,7 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
+import dev.trivet.storage.table.TableSpace;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -73,6 +74,30 @@ class LiveDiskFailureTest extends MountFixture {
     assertRoundsRetainRows();
   }
 
+  @Test
+  void workerThatStartsWithoutADiskReportsItsAbsence() throws Exception {
+    startWithMountedDisks(2, 2);
+    cluster.killNode("worker-0");
+    Path mountPoint = listMountPoints().getFirst();
+    Files.delete(mountPoint);
+    Files.createSymbolicLink(mountPoint, mountPoint.resolveSibling("detached/disk"));
+    restartNode("worker-0");
+
+    assertThat(cluster.getNode("worker-0").getDisks()).hasSize(1);
+    assertThat(measureSpace("worker-0").hasAllDisks()).isFalse();
+    assertThat(measureSpace("worker-1").hasAllDisks()).isTrue();
+  }
+
+  @Test
+  void diskThatFailsRequestsButReportsItsSpaceCountsAsAbsent() throws Exception {
+    startWithMountedDisks(2, 2);
+    cluster.getNode("worker-0").getDisks().getLast().setFault(DiskFault.FAILED);
+    // The rows reach both disks.
+    executeSql("CREATE TABLE other AS SELECT md5(i::text) FROM generate_series(1, 100000) s(i)");
+
+    assertThat(measureSpace("worker-0").hasAllDisks()).isFalse();
+  }
+
   @ParameterizedTest
   @CsvSource({"62, true", "72, true", "72, false"})
   void replacementOfAFullDiskEndsAndReleasesNoRetainedRows(int usedPercent, boolean isStopped)
@@ -123,6 +148,10 @@ class LiveDiskFailureTest extends MountFixture {
     InProcessCluster.waitUntil(
         "the other parts are deleted",
         () -> new Disk(mountPoint).list("loads").stream().noneMatch(absentNames::contains));
+  }
+
+  private TableSpace measureSpace(String workerId) {
+    return cluster.getWorker(workerId).getStorage().listInventory().space();
   }
 
   private void startWithDroppedTable(int diskCount) throws Exception {

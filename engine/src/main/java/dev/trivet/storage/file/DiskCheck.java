@@ -7,6 +7,11 @@ public interface DiskCheck {
   /** Blocks until the catalog has recorded the disks, and throws IO_ERROR after a timeout. */
   default void awaitRecord() {}
 
+  /** Returns false if the worker has started without one of its configured directories. */
+  default boolean hasOpenedAllDirectories() {
+    return true;
+  }
+
   /** Returns whether the last check refused {@code disk}. It does not block. */
   default boolean isRefused(Disk disk) {
     return false;

@@ -97,7 +97,7 @@ public final class DiskSet {
     long freeBytes = 0;
     long storedBytes = 0;
     long damagedBytes = 0;
-    boolean hasAllDisks = true;
+    boolean hasAllDisks = check.hasOpenedAllDirectories();
     for (Disk disk : disks) {
       OptionalLong diskBytes = disk.findFreeBytes();
       if (diskBytes.isEmpty() || !check.isOnAcceptedFileSystem(disk)) {
@@ -106,6 +106,8 @@ public final class DiskSet {
         freeBytes += diskBytes.getAsLong();
         storedBytes += storedBytesByDisk.getOrDefault(disk, 0L);
         damagedBytes += damagedBytesByDisk.getOrDefault(disk, 0L);
+      } else {
+        hasAllDisks = false;
       }
     }
     return new TableSpace(

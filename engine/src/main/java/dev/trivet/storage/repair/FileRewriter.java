@@ -54,6 +54,8 @@ public final class FileRewriter {
   /** The free space that each pending rewrite waits for. */
   private final Map<StripedFile, Long> requiredBytesByFile = new LinkedHashMap<>();
 
+  private volatile long rewriteBytes;
+
   public FileRewriter(SectionStore store, SectionCopier copier, IoAccount account) {
     this.store = store;
     this.copier = copier;
@@ -65,6 +67,11 @@ public final class FileRewriter {
     if (!uncheckedLoadIds.contains(loadId)) {
       uncheckedLoadIds.add(loadId);
     }
+  }
+
+  /** Returns the size of the sections that are being rewritten, and so may be stored twice. */
+  public long getRewriteBytes() {
+    return rewriteBytes;
   }
 
   public void runUntilInterrupted() {
@@ -135,13 +142,14 @@ public final class FileRewriter {
   private long rewriteFile(StripedFile file) {
     long startNanos = clock.getNanoTime();
     requiredBytesByFile.remove(file);
-    List<Integer> buckets =
+    List<Section> sections =
         store.listIntactSections(file.loadId()).stream()
             .filter(section -> section.file().fileId() == file.fileId())
-            .map(Section::bucket)
-            .sorted()
             .toList();
+    List<Integer> buckets = sections.stream().map(Section::bucket).sorted().toList();
+    rewriteBytes = sections.stream().mapToLong(Section::getFileBytes).sum();
     runForLoad(file.loadId(), () -> copier.rewriteSections(file.loadId(), buckets));
+    rewriteBytes = 0;
     if (store.listChangeableFiles(file.loadId()).containsKey(file)) {
       scheduleRetry(file.loadId());
     }

@@ -53,7 +53,8 @@ final class ReleasePlan {
   private static final double MIN_FREE_FRACTION = 2 * SpaceGuard.MIN_FREE_FRACTION;
 
   /**
-   * The limit for a shortage that only substitute copies cause, because it ends with their cause.
+   * The limit for a shortage that only substitute copies or a rewrite cause, because it is
+   * temporary.
    */
   static final double MIN_FREE_FRACTION_WITH_SUBSTITUTES = 1.25 * SpaceGuard.MIN_FREE_FRACTION;
 
@@ -179,7 +180,7 @@ final class ReleasePlan {
     }
     missingBytes -=
         Math.min(
-            sumSubstituteBytes(nodeId, inventory),
+            (double) sumSubstituteBytes(nodeId, inventory) + space.rewriteBytes(),
             (MIN_FREE_FRACTION - MIN_FREE_FRACTION_WITH_SUBSTITUTES) * space.capacityBytes());
     if (missingBytes <= 0) {
       return;

@@ -31,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReleasePlanTest {
@@ -177,6 +178,19 @@ class ReleasePlanTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void fullWorkerCausesAReleaseOnlyIfItHasAllDisks(boolean hasAllDisks) {
+    releaseForSpace(new TableSpace(0, 1000, 0, hasAllDisks));
+    assertThat(listDroppedIds()).hasSize(hasAllDisks ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"180, 0, 0", "180, 40, 1", "120, 400, 0"})
+  void spaceOfARewriteCountsAsFreeUnlessTheDiskIsNearlyFull(
+      long freeBytes, long rewriteBytes, int expectedTableCount) {
+    releaseForSpace(new TableSpace(freeBytes, 1000, 0, true, rewriteBytes));
+    assertThat(listDroppedIds()).hasSize(expectedTableCount);
+  }
+
+  private void releaseForSpace(TableSpace space) {
     lastLoadId = CatalogHistory.MIN_ID_OFFSET;
     dropTableOf(OTHER_OWNER_ID, 10, 1);
     LoadInventory load =
@@ -188,13 +202,10 @@ class ReleasePlanTest {
             false,
             100,
             List.of());
-    TableSpace space = new TableSpace(0, 1000, 0, hasAllDisks);
     Inventory inventory =
         new Inventory(List.of(load), List.of(), state.history(), 0, space, 0, Set.of());
 
     commitPlan(createPlan(Map.of("a", inventory)));
-
-    assertThat(listDroppedIds()).hasSize(hasAllDisks ? 0 : 1);
   }
 
   private void releaseHistory(long memoryBytes) {
