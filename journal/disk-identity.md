@@ -24,7 +24,7 @@ A worker that started without any disk must restart after the mount. The first v
 read the mounted disk, which never happened: to a worker without a cluster id, that disk is another cluster's (bug 561).
 
 **Deleted.** `MountGuard`, `MountTable`, `WorkerMountsFile`, the inference from retained files in `SectionStore` and
-`SectionCopier`, `LegacyValueChecks` and `SketchComparison`. `DirectoryIdentity` stays: it protects another cluster's files from
+`SectionCopier`, and `LegacyValueChecks`. `DirectoryIdentity` stays: it protects another cluster's files from
 a running node, also on one file system and on coordinators.
 
 ## Where no evidence exists
@@ -52,8 +52,8 @@ identify them. Sketches of distinct values stood in for an absent replica, and m
 differently. A worker now waits for each absent holder of its sections, or for `trivet format --keep-data`. The cost: an
 upgrade from 7026cb3 with a dead worker needs that command on the workers that share its buckets.
 
-If the other holder runs but has lost the section, was retired, or does not exist (one worker), no checksum is left. The
-catalog's buckets, row counts, sizes and ranges then decide, without the sketches.
+The same holds if the other holder has lost the section or was retired. Only a cluster of one worker is
+[still compared with the sketches](bugs/bug-084-directory-without-a-replica.md).
 
 **Tests.** `DirectoryStateTest`, `AbsentDiskTest`, `LateMountTest`, `UpgradeMountTest`, `FormatCommandTest`, `LegacyDirectoryTest`,
 `LegacyLoadComparisonTest` and `StoredClusterTest`.

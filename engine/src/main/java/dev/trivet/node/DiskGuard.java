@@ -10,6 +10,7 @@ import dev.trivet.node.DiskMessages.GetDiskStatus;
 import dev.trivet.node.DiskMessages.GetKnownDisks;
 import dev.trivet.node.DiskMessages.KnownDisks;
 import dev.trivet.node.DiskMessages.PutDiskRecords;
+import dev.trivet.node.DiskMessages.RequireDeclaration;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.file.DiskCheck;
 import java.nio.file.Path;
@@ -65,6 +66,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   private final Map<Long, Disk> acceptedDisksById = new HashMap<>();
 
   private final AtomicBoolean isCheckDue = new AtomicBoolean(true);
+  private final AtomicBoolean isDeclarationRequired = new AtomicBoolean();
   private volatile Verdicts verdicts = new Verdicts(Map.of(), Map.of());
   private volatile Runnable changeListener = () -> {};
   private volatile Runnable missingFileListener = () -> {};
@@ -84,6 +86,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     startedEmpty = initialStates.values().stream().allMatch(DirectoryState::isEmpty);
     checks = new PeriodicTask("disk-check", config.timing().heartbeatInterval(), this::pollDisks);
     transport.register(GetDiskStatus.class, _ -> getStatus());
+    transport.registerAction(RequireDeclaration.class, _ -> requireDeclaration());
     transport.addDisconnectListener(
         (nodeId, _) -> {
           // A coordinator may return with a restored catalog.
@@ -161,11 +164,28 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     return firstRecord.isDone();
   }
 
+  private void requireDeclaration() {
+    if (!isDeclarationRequired.getAndSet(true)) {
+      LOG.error(describeMissingDeclaration());
+    }
+  }
+
+  private String describeMissingDeclaration() {
+    return ("worker %s serves nothing: its data files name no cluster, and no other worker has a copy of some of them."
+            + " If the data directories %s are this cluster's, declare them with \"trivet format --keep-data\"")
+        .formatted(transport.getNodeId(), node.getConfig().dataDirectories());
+  }
+
   private DiskStatus getStatus() {
+    boolean isDataDeclared =
+        readStates(new HashMap<>()).values().stream()
+            .noneMatch(DirectoryState::hasDataFilesWithoutId);
+    if (isDeclarationRequired.get() && !isDataDeclared && !isClusterConfirmed) {
+      return new DiskStatus(false, false, List.of(describeMissingDeclaration()));
+    }
     return new DiskStatus(
         verdicts.refusals.size() < node.getDisks().size(),
-        readStates(new HashMap<>()).values().stream()
-            .noneMatch(DirectoryState::hasDataFilesWithoutId),
+        isDataDeclared,
         verdicts.refusals.values().stream().sorted().toList());
   }
 

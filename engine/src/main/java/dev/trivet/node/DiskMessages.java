@@ -57,6 +57,10 @@ public final class DiskMessages {
   @MessageId("disk.put_disk_records")
   public record PutDiskRecords(String nodeId, List<DiskRecord> records) implements Request<Void> {}
 
+  /** Tells a worker that all members have answered, and that none confirms one of its sections. */
+  @MessageId("disk.require_declaration")
+  public record RequireDeclaration() implements Request<Void> {}
+
   /** Asks a worker for the result of its last check. */
   @MessageId("disk.get_disk_status")
   public record GetDiskStatus() implements Request<DiskStatus> {}

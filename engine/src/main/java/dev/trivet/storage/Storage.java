@@ -1,5 +1,6 @@
 package dev.trivet.storage;
 
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.SqlState;
@@ -41,6 +42,8 @@ import dev.trivet.storage.scan.ScanResources;
 import dev.trivet.storage.scan.SharedDeletions;
 import dev.trivet.storage.scan.SharedReads;
 import dev.trivet.storage.scan.TableScan;
+import dev.trivet.storage.statistics.SketchComparison;
+import dev.trivet.storage.statistics.SketchComparison.FindUnknownValue;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
 import dev.trivet.storage.table.StorageMessages.CheckFiles;
 import dev.trivet.storage.table.StorageMessages.CompactLoads;
@@ -79,6 +82,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's table data: it serves scans and the requests of {@code StorageMessages}. */
@@ -197,6 +201,7 @@ public final class Storage implements AutoCloseable {
         ListLegacyLoads.class,
         request ->
             legacyLoads.createPage(historyFile.getHistory().clusterId(), request.firstLoadId()));
+    transport.register(FindUnknownValue.class, this::findUnknownValue);
     transport.registerAction(PreserveLegacyLoads.class, legacyLoads::preserveLoads);
     transport.register(BeginRound.class, this::beginRound);
     transport.register(ConfirmLoad.class, this::confirmLoad);
@@ -367,6 +372,23 @@ public final class Storage implements AutoCloseable {
       fence.checkRound(request.roundId());
     }
     return inventory;
+  }
+
+  private boolean findUnknownValue(FindUnknownValue request) {
+    int[] columns = IntStream.range(0, request.sketches().size()).toArray();
+    ScanRequest scan =
+        new ScanRequest(
+            request.table(),
+            IntStream.range(0, request.table().bucketCount()).toArray(),
+            columns,
+            List.of(),
+            columns,
+            Batch.DEFAULT_ROW_COUNT,
+            /* usesCache= */ false,
+            BackgroundAccounts.createForLoads());
+    try (BatchReader reader = openScan(scan)) {
+      return SketchComparison.hasUnknownValue(request.sketches(), reader);
+    }
   }
 
   private void recordHistory(RecordHistory request) {

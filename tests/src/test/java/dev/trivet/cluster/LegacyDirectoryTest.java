@@ -3,11 +3,13 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.coordinator.membership.Membership;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
 import dev.trivet.io.message.Request;
 import dev.trivet.node.DiskMessages.GetDiskStatus;
+import dev.trivet.node.NodeState;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.StorageMessages.LegacyPage;
 import dev.trivet.storage.table.StorageMessages.ListLegacyLoads;
@@ -18,7 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Workers whose data directories name no cluster. */
 class LegacyDirectoryTest extends LoadFixture {
@@ -52,6 +57,10 @@ class LegacyDirectoryTest extends LoadFixture {
     Files.move(lastFile, lastFile.resolveSibling("573-1-0of1.data"));
     // The worker lacks the sections of load 574, as it would with an absent disk.
     DiskFormatter.formatDirectory(lastFile.getParent().getParent());
+    // So no replica confirms those of its partner.
+    Stream.of("disk-0", "disk-1")
+        .map(directory.resolve("worker-0")::resolve)
+        .forEach(DiskFormatter::formatDirectory);
     List<Path> files = listFiles(WORKER, DATA_FILES);
 
     startClusterAndWaitForRewrite();
@@ -126,13 +135,66 @@ class LegacyDirectoryTest extends LoadFixture {
     InProcessCluster.waitUntil("the worker is up", () -> membership.isUp(WORKER));
   }
 
-  /** Gives each node the files of {@link #STORED_CLUSTER}. */
+  @Test
+  void workerWhoseReplicaIsLostIsAdmittedOnlyOnceItsFilesAreDeclared() throws Exception {
+    createStoppedCluster();
+    eraseDisks("worker-0");
+    cluster.getConfig("worker-0").dataDirectories().forEach(DiskFormatter::formatDirectory);
+    restartNode(COORDINATOR);
+    cluster.getWorkerIds().forEach(cluster::startNode);
+    Membership membership = cluster.getCoordinator(COORDINATOR).getMembership();
+    InProcessCluster.waitUntil(
+        "the worker is admitted or refused",
+        () ->
+            membership.isUp(WORKER)
+                || (membership.findWorker(WORKER).isPresent()
+                    && !callWorker(new GetDiskStatus()).hasUsableDisk()));
+    assertThat(membership.isUp(WORKER)).isFalse();
+    assertThat(callWorker(new GetDiskStatus()).refusals())
+        .singleElement()
+        .asString()
+        .contains("--keep-data");
+
+    cluster.getConfig(WORKER).dataDirectories().forEach(DiskFormatter::formatDirectory);
+    cluster.waitUntilReady();
+    waitForExactlyTwoCopies();
+  }
+
+  /** 7026cb3 ran one script on both clusters, with 'east' in one column here and 'west' there. */
+  @ParameterizedTest
+  @CsvSource({"worker-0, READY", "other-cluster/worker-0, FOREIGN"})
+  void onlyWorkerIsComparedWithTheSketches(String workerDirectory, NodeState expectedState)
+      throws IOException {
+    Path storedCluster = STORED_CLUSTER.resolveSibling("format-2-one-worker");
+    createStoppedCluster(storedCluster, InProcessOptions.ofWorkers(1));
+    eraseDisks("worker-0");
+    copyDirectory(storedCluster.resolve(workerDirectory), directory.resolve("worker-0"));
+
+    restartNode(COORDINATOR);
+    cluster.startNode("worker-0");
+
+    Membership membership = cluster.getCoordinator(COORDINATOR).getMembership();
+    InProcessCluster.waitUntil(
+        "the worker is ready or foreign",
+        () ->
+            membership.getWorkers().stream()
+                .map(WorkerStatus::state)
+                .anyMatch(Set.of(NodeState.READY, NodeState.FOREIGN)::contains));
+    assertThat(membership.getWorkers().getFirst().state()).isEqualTo(expectedState);
+  }
+
   private void createStoppedCluster() throws IOException {
-    startCluster(OPTIONS);
+    createStoppedCluster(STORED_CLUSTER, OPTIONS);
+  }
+
+  /** Gives each node its files of {@code storedCluster}. */
+  private void createStoppedCluster(Path storedCluster, InProcessOptions options)
+      throws IOException {
+    startCluster(options);
     for (String nodeId : cluster.getNodeIds()) {
       cluster.killNode(nodeId);
       eraseDisks(nodeId);
-      copyDirectory(STORED_CLUSTER.resolve(nodeId), directory.resolve(nodeId));
+      copyDirectory(storedCluster.resolve(nodeId), directory.resolve(nodeId));
     }
   }
 

@@ -125,7 +125,7 @@ final class ClusterStarter {
           && clock.getNanoTime() - lastNotUpNanos > catchUpTimeout.toNanos()
           && catchUpTimeout.compareTo(START_TIMEOUT) < 0) {
         // A failed start would stop the nodes, which continue by themselves after the mount.
-        LOG.warn("The nodes run, but workers {} have no disk, and {}", disklessIds, problem);
+        LOG.warn("The nodes run, but workers {} have no usable disk, and {}", disklessIds, problem);
         return;
       }
       if (clock.getNanoTime() - startNanos > START_TIMEOUT.toNanos()) {

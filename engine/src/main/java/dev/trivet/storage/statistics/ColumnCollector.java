@@ -24,7 +24,7 @@ final class ColumnCollector {
   /** It sees fewer, down to one in this many, once it has seen a large sample. */
   private static final int LONG_LOAD_FREQUENCY_STRIDE = 256;
 
-  private final HllSketch distinctSketch = DistinctCount.createSketch();
+  private final HllSketch distinctSketch;
   private final FrequentLongsSketch frequencySketch = new FrequentLongsSketch(FREQUENCY_MAP_SIZE);
 
   /**
@@ -35,6 +35,14 @@ final class ColumnCollector {
   private long totalRowCount;
   private long nullCount;
   private long valueBytes;
+
+  ColumnCollector() {
+    this(DistinctCount.createSketch());
+  }
+
+  ColumnCollector(HllSketch distinctSketch) {
+    this.distinctSketch = distinctSketch;
+  }
 
   void add(Vector vector, int rowCount) {
     // Grows with the batch, so that a table with many columns needs little memory.

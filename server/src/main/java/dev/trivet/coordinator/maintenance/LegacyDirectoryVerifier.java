@@ -12,6 +12,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.DiskMessages.DiskStatus;
 import dev.trivet.node.DiskMessages.GetDiskStatus;
+import dev.trivet.node.DiskMessages.RequireDeclaration;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.WorkerDescription;
 import dev.trivet.node.NodeState;
@@ -42,6 +43,7 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
   private final Membership membership;
   private final Duration timeout;
   private final Set<WorkerDescription> reportedWorkers = new HashSet<>();
+  private final Map<WorkerDescription, Boolean> hasUnknownValueByWorker = new HashMap<>();
   private final PeriodicTask checks;
   private long incompleteCheckCount;
 
@@ -80,13 +82,30 @@ public final class LegacyDirectoryVerifier implements AutoCloseable {
     snapshot.close();
     CatalogState state = snapshot.getState();
     Map<String, LegacyInventory> inventories = fetchInventories(state.history().clusterId());
-    LegacyLoadComparison comparison =
-        new LegacyLoadComparison(state, inventories, fetchDeclaredIds(workers));
+    Set<String> declaredIds = fetchDeclaredIds(workers);
+    LegacyLoadComparison comparison = new LegacyLoadComparison(state, inventories, declaredIds);
     // Workers that start together are compared with each other before any is admitted.
     if (!comparison.hasAllMembers() && ++incompleteCheckCount <= MAX_DEFERRED_CHECK_COUNT) {
       return;
     }
-    workers.forEach(worker -> applyVerdict(worker, comparison, state));
+    for (WorkerDescription worker : workers) {
+      String nodeId = worker.address().nodeId();
+      if (!declaredIds.contains(nodeId) && hasUnknownValue(worker, state)) {
+        membership.identifyWorker(worker, true);
+      } else if (comparison.getVerdict(nodeId) == Verdict.UNDECIDED
+          && comparison.hasAllMembers()
+          && inventories.containsKey(nodeId)) {
+        var _ = transport.call(nodeId, new RequireDeclaration());
+      } else {
+        applyVerdict(worker, comparison, state);
+      }
+    }
+  }
+
+  private boolean hasUnknownValue(WorkerDescription worker, CatalogState state) {
+    return hasUnknownValueByWorker.computeIfAbsent(
+        worker,
+        _ -> new SingleCopyCheck(transport, state, worker.address().nodeId()).hasUnknownValue());
   }
 
   private Set<String> fetchDeclaredIds(List<WorkerDescription> workers) {

@@ -38,7 +38,7 @@ final class LegacyLoadComparison {
     FOREIGN,
     /** It is admissible, but the files that the catalog does not use may be another cluster's. */
     UNUSED,
-    /** The comparison needs sections of workers that have not answered. */
+    /** The comparison needs sections that no worker has listed, or the operator's declaration. */
     UNDECIDED
   }
 
@@ -164,7 +164,10 @@ final class LegacyLoadComparison {
       return Verdict.FOREIGN;
     }
     boolean lacksSections = verdicts.equals(Set.of(Verdict.UNDECIDED)) && !hasAllMembers();
-    if (!declaredIds.contains(nodeId) && (lacksSections || needsAbsentReplica(nodeId, inventory))) {
+    boolean isUnconfirmed =
+        inventory.loads().entrySet().stream()
+            .anyMatch(load -> hasUnconfirmedSection(nodeId, load.getKey(), load.getValue()));
+    if (!declaredIds.contains(nodeId) && (lacksSections || isUnconfirmed)) {
       return Verdict.UNDECIDED;
     }
     Set<Long> loadIds = inventory.loads().keySet();
@@ -175,25 +178,20 @@ final class LegacyLoadComparison {
     return compareUnusedLoads(nodeId, inventory.loads(), !verdicts.isEmpty());
   }
 
-  /** Returns whether only a member that has not answered can confirm one of the sections. */
-  private boolean needsAbsentReplica(String nodeId, LegacyInventory inventory) {
-    Placement placement = Objects.requireNonNull(state.placement());
-    return inventory.loads().entrySet().stream()
-        .flatMap(load -> streamUnconfirmedHolders(nodeId, load.getKey(), load.getValue()))
-        .anyMatch(holderId -> !nodeIds.contains(holderId) && placement.isMember(holderId));
-  }
-
-  /** Returns the holders of the live sections for which no other worker has the same checksum. */
-  private Stream<String> streamUnconfirmedHolders(String nodeId, long loadId, LegacyLoad stored) {
+  /**
+   * Returns whether no other worker has the checksum of a live section that should have a replica.
+   * The catalog alone cannot tell such a section from another cluster's.
+   */
+  private boolean hasUnconfirmedSection(String nodeId, long loadId, LegacyLoad stored) {
     StoredLoad load = liveLoads.get(loadId);
     if (load == null) {
-      return Stream.empty();
+      return false;
     }
     return stored.sections().stream()
         .map(SectionSummary::bucket)
         .filter(bucket -> !ownChecksums.getOrDefault(loadId, Map.of()).containsKey(bucket))
         .filter(bucket -> countEqualCopies(nodeId, new SectionId(loadId, bucket)) == 1)
-        .flatMap(bucket -> state.getReplicaMap(load).getReplicas(bucket).stream());
+        .anyMatch(bucket -> !state.getReplicaMap(load).getReplicas(bucket).equals(List.of(nodeId)));
   }
 
   private Verdict compareUnusedLoads(

@@ -11,7 +11,6 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.coordinator.maintenance.LegacyLoadComparison.Verdict;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.statistics.ColumnStatistics;
 import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.BucketSet;
@@ -48,8 +47,12 @@ class LegacyLoadComparisonTest {
     LegacyInventory other =
         createInventory(maximum, FIRST, createSection(bucket, rowCount, storedBytes, 9));
 
-    assertThat(getVerdicts(Map.of("a", COMPLETE, "b", other)))
+    Map<String, LegacyInventory> inventories = Map.of("a", COMPLETE, "b", other);
+
+    // Without the second section of "b", only a declaration confirms that of "a".
+    assertThat(getVerdicts(inventories, List.of(LOAD_ID), Set.of("a")))
         .containsExactly(Verdict.ADMISSIBLE, Verdict.FOREIGN);
+    assertThat(getVerdicts(inventories)).containsExactly(Verdict.UNDECIDED, Verdict.FOREIGN);
   }
 
   @Test
@@ -77,8 +80,7 @@ class LegacyLoadComparisonTest {
   void refusesOtherValuesOfEqualSizeIfTheReplicaHasLostTheSection() {
     LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
     List<Verdict> verdicts = getVerdicts(Map.of("a", createInventory(20, FIRST), "b", other));
-    ExpectedFailure.assertBugShows(
-        84, "ADMISSIBLE", () -> assertThat(verdicts.getLast()).isNotEqualTo(Verdict.ADMISSIBLE));
+    assertThat(verdicts).containsExactly(Verdict.ADMISSIBLE, Verdict.UNDECIDED);
   }
 
   @Test
@@ -96,7 +98,11 @@ class LegacyLoadComparisonTest {
     LegacyInventory rewritten =
         new LegacyInventory(COMPLETE.loads(), Map.of(UNUSED_LOAD_ID, Map.of(0, 7, 1, checksum)));
 
-    assertThat(getVerdicts(Map.of("a", rewritten, "b", copyLoad(UNUSED_LOAD_ID))))
+    assertThat(
+            getVerdicts(
+                Map.of("a", rewritten, "b", copyLoad(UNUSED_LOAD_ID)),
+                List.of(LOAD_ID),
+                Set.of("a")))
         .containsExactly(Verdict.ADMISSIBLE, expected);
   }
 
@@ -123,7 +129,8 @@ class LegacyLoadComparisonTest {
                     copyLoad(UNUSED_LOAD_ID, LOAD_ID, 4),
                     "b",
                     copyLoad(UNUSED_LOAD_ID, LOAD_ID)),
-                List.of(LOAD_ID, 4L)))
+                List.of(LOAD_ID, 4L),
+                Set.of("a")))
         .containsExactly(Verdict.ADMISSIBLE, Verdict.UNUSED);
   }
 
