@@ -17,5 +17,6 @@ do.
 **Cost.** Plain output of Spark or pyarrow has UUIDs too, and needs `--ignore-table-log` under such a policy. So does a file that
 was copied out of an Iceberg table.
 
-**What remains.** An ordinary file that a table has adopted without rewriting it has neither sign. If the log is not visible, the loader
-receives the same bytes as without the table.
+**What remains (open).** An ordinary file that a table has adopted without rewriting it has neither sign. If the log is not visible, the loader
+receives the same names and bytes as without the table, so no rule can refuse that file and load an ordinary one.
+`HiddenTableLogTest.refusesAdoptedFileOutsideItsTableRoot` is an expected failure.

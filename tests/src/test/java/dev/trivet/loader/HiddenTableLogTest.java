@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.cluster.FakeS3Server;
+import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -31,6 +33,20 @@ class HiddenTableLogTest extends LoadTestBase {
         writeParquet("00000-1-" + UUID, query, ""),
         writeParquet("plain", query, "FIELD_IDS {id: 1}"));
     client.assertRows("SELECT count(*) FROM orders", "4");
+  }
+
+  /** The loader reads the same names and bytes as without the table. */
+  @Test
+  void refusesAdoptedFileOutsideItsTableRoot() throws IOException, SQLException {
+    client.execute("CREATE TABLE adopted (id int)");
+    Path file = writeParquet("adopted", "SELECT 1 AS id", "");
+    Files.createDirectories(directory.resolve("warehouse/metadata"));
+    writeFile("warehouse/metadata/v1.metadata.json", "{}");
+    writeFile("warehouse/metadata/manifest.avro", file.toString());
+    ExpectedFailure.assertBugShows(
+        801,
+        "expected: 1\\s+but was: 0",
+        () -> assertThat(failLoad("adopted", file)).contains("superseded"));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,15 +15,22 @@ final class DecimalPointGuard {
   private volatile @Nullable String assumedFraction;
   private volatile @Nullable String commaNumber;
 
-  private final Map<String, GroupingEvidence> evidenceByColumn = new ConcurrentHashMap<>();
+  /**
+   * By column name, and then by {@link FieldParsers#fileHasDecimalPoint}, which identifies a file.
+   */
+  private final Map<String, Map<AtomicBoolean, GroupingEvidence>> evidenceByColumn =
+      new ConcurrentHashMap<>();
 
-  GroupingEvidence getEvidence(String columnName) {
-    return evidenceByColumn.computeIfAbsent(columnName, _ -> new GroupingEvidence());
+  GroupingEvidence getEvidence(String columnName, AtomicBoolean fileHasDecimalPoint) {
+    return evidenceByColumn
+        .computeIfAbsent(columnName, _ -> new ConcurrentHashMap<>())
+        .computeIfAbsent(fileHasDecimalPoint, GroupingEvidence::new);
   }
 
   /** Throws if the points of a column may group digits. All values must have been recorded. */
   void checkColumns() {
-    evidenceByColumn.forEach((name, evidence) -> evidence.checkUnambiguous(name));
+    evidenceByColumn.forEach(
+        (name, files) -> GroupingEvidence.checkUnambiguous(name, files.values()));
   }
 
   void recordAssumedFraction(byte[] data, int start, int end) {

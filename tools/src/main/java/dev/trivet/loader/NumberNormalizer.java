@@ -39,14 +39,12 @@ final class NumberNormalizer {
   /** The length up to which every number survives the conversion to an inferred float. */
   private final int maxExactLength;
 
-  private boolean hasAssumedFraction;
-
   NumberNormalizer(ColumnLayout column, FieldParsers parsers) {
     type = column.type();
     decimalSeparator = parsers.options().decimalSeparator();
     commaLocale = parsers.commaLocale();
     guard = parsers.guard();
-    evidence = guard.getEvidence(column.name());
+    evidence = guard.getEvidence(column.name(), parsers.fileHasDecimalPoint());
     fileHasDecimalPoint = parsers.fileHasDecimalPoint();
     integer = type.isInteger();
     boolean exact = !parsers.options().allowRounding();
@@ -96,10 +94,7 @@ final class NumberNormalizer {
             && data[firstDigit] > '0';
     if (pointMayGroup && !commaLocale) {
       guard.recordAssumedFraction(data, start, end);
-      if (!hasAssumedFraction) {
-        hasAssumedFraction = true;
-        evidence.recordAssumedFraction(data, start, end, fileHasDecimalPoint);
-      }
+      evidence.recordAssumedFraction(data, start, end);
     } else if (!pointMayGroup) {
       recordDecimalPoint();
     }
