@@ -3,6 +3,7 @@ package dev.trivet.export;
 import dev.trivet.columnar.DataType;
 import dev.trivet.io.external.StoreLocation;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Where the files of one export go, and their columns.
@@ -14,4 +15,16 @@ public record ExportTarget(
     StoreLocation location, String markerName, List<String> names, List<DataType> types) {
   public static final String MARKER_PREFIX = "_INCOMPLETE-";
   public static final String FILE_PREFIX = "part-";
+
+  /** The sequence number starts with a hash of the marker, so two exports use different names. */
+  public String formatFileName(int task, int lane, int fileIndex) {
+    return String.format(
+        Locale.ROOT,
+        "%s%04d-%02d-%010d%05d.parquet",
+        FILE_PREFIX,
+        task,
+        lane,
+        Integer.toUnsignedLong(markerName.hashCode()),
+        fileIndex);
+  }
 }

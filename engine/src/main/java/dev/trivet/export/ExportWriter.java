@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -141,14 +140,7 @@ public final class ExportWriter {
   private ParquetUpload openFile() throws IOException {
     if (file == null) {
       checkMarker();
-      String name =
-          String.format(
-              Locale.ROOT,
-              "%s%04d-%02d-%05d.parquet",
-              ExportTarget.FILE_PREFIX,
-              task,
-              lane,
-              finishedFiles.size());
+      String name = target.formatFileName(task, lane, finishedFiles.size());
       file = new ParquetUpload(store, name, columns.getSchema(), rowGroupBytes);
     }
     return file;

@@ -253,7 +253,7 @@ class ExportTest extends ExportFixture {
     interceptUploads(
         (nodeId, request) -> {
           if (nodeId.equals("worker-0")) {
-            String name = "part-000" + request.task() + "-00-00000.parquet";
+            String name = request.target().formatFileName(request.task(), 0, 0);
             assertThat(new File(location.path(), name).mkdir()).isTrue();
           }
         });

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 
 /** One bucket in memory, for the faults that a real server does not produce on request. */
 public final class FakeS3Server implements AutoCloseable {
@@ -61,6 +62,7 @@ public final class FakeS3Server implements AutoCloseable {
 
   private final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   private final Map<String, NavigableMap<Integer, byte[]>> uploads = new ConcurrentHashMap<>();
+  private final Map<String, String> keysByUploadId = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final HttpServer server;
   private volatile Interceptor interceptor = _ -> false;
@@ -128,7 +130,8 @@ public final class FakeS3Server implements AutoCloseable {
         return;
       }
       if (key.isEmpty()) {
-        request.sendResponse(200, formatListing(query).getBytes(UTF_8));
+        String listing = query.containsKey("uploads") ? formatUploads(query) : formatListing(query);
+        request.sendResponse(200, listing.getBytes(UTF_8));
       } else if (query.containsKey("uploads") || query.containsKey("uploadId")) {
         serveUpload(request);
       } else {
@@ -142,6 +145,7 @@ public final class FakeS3Server implements AutoCloseable {
   private void serveUpload(Request request) throws IOException {
     String uploadId = request.query.getOrDefault("uploadId", UUID.randomUUID().toString());
     if (request.query.containsKey("uploads")) {
+      keysByUploadId.put(uploadId, request.key);
       uploads.put(uploadId, new ConcurrentSkipListMap<>());
     } else if (request.hasMethod("PUT")) {
       uploads.get(uploadId).put(Integer.valueOf(request.query.get("partNumber")), request.body);
@@ -172,11 +176,21 @@ public final class FakeS3Server implements AutoCloseable {
     }
   }
 
+  private String formatUploads(Map<String, String> query) {
+    return uploads.keySet().stream()
+        .filter(uploadId -> keysByUploadId.get(uploadId).startsWith(query.get("prefix")))
+        .map(
+            uploadId ->
+                "<Upload><Key>%s</Key><UploadId>%s</UploadId></Upload>"
+                    .formatted(URLEncoder.encode(keysByUploadId.get(uploadId), UTF_8), uploadId))
+        .collect(Collectors.joining("", "<Result><EncodingType>url</EncodingType>", "</Result>"));
+  }
+
   private String formatListing(Map<String, String> query) {
     String prefix = query.get("prefix");
     List<String> keys =
         objects.tailMap(query.getOrDefault("continuation-token", prefix)).keySet().stream()
-            .takeWhile(key -> key.startsWith(prefix) && !query.containsKey("uploads"))
+            .takeWhile(key -> key.startsWith(prefix))
             .limit(PAGE_KEY_COUNT + 1)
             .toList();
     boolean isEncoded = encodesKeys && "url".equals(query.get("encoding-type"));

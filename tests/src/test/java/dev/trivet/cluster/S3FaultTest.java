@@ -6,6 +6,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Futures;
 import dev.trivet.io.external.ObjectStore;
 import dev.trivet.io.external.StoreLocation;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +14,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -122,7 +124,7 @@ class S3FaultTest extends ExportFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"POST, part-", "PUT, _SUCCESS", "DELETE, _INCOMPLETE"})
+  @CsvSource({"POST, part-", "PUT, _SUCCESS", "POST, _SUCCESS", "DELETE, _INCOMPLETE"})
   void exportThatIsCanceledWhileItPublishesLeavesNoFile(String method, String name)
       throws SQLException {
     startCluster(InProcessOptions.ofWorkers(1));
@@ -186,6 +188,97 @@ class S3FaultTest extends ExportFixture {
         });
     getClient().assertError(createCall(location, "SELECT 1"), "58P01");
     assertThat(server.getObjects()).isEqualTo(otherFiles);
+  }
+
+  /** The first export's request takes effect while the second has published only its data. */
+  @Test
+  void delayedRequestDoesNotCompleteAnotherExport() throws Exception {
+    startCluster(InProcessOptions.ofWorkers(1));
+    CountDownLatch isDelayed = new CountDownLatch(1);
+    CountDownLatch resumption = new CountDownLatch(1);
+    FutureTask<Boolean> first = createFailingExport("58P01");
+    List<String> keysAfterFailure = new CopyOnWriteArrayList<>();
+    server.setInterceptor(
+        request -> {
+          boolean publishesSuccess =
+              request.key().endsWith("_SUCCESS")
+                  && (request.isCompletion()
+                      || (request.hasMethod("PUT") && request.query().get("uploadId") == null));
+          if (publishesSuccess && isDelayed.getCount() > 0) {
+            isDelayed.countDown();
+            resumption.await();
+          } else if (publishesSuccess && resumption.getCount() > 0) {
+            resumption.countDown();
+            Futures.await(first);
+            keysAfterFailure.addAll(server.getObjects().keySet());
+          }
+          return false;
+        });
+    Thread.startVirtualThread(first);
+    isDelayed.await();
+    server.getObjects().clear();
+    // The first export's cleanup leaves the uploads of the second.
+    assertComplete(location, selectValue(createCall(location, "SELECT 2")));
+    assertThat(keysAfterFailure).isNotEmpty().noneMatch(key -> key.endsWith("_SUCCESS"));
+  }
+
+  @Test
+  void delayedDeletionLeavesTheDataOfAnotherExport() throws Exception {
+    String counts = exportDuringDelayedDeletion("part-", "_SUCCESS");
+    assertComplete(location, counts);
+  }
+
+  @Test
+  void delayedDeletionLeavesTheSuccessFileOfAnotherExport() throws Exception {
+    String _ = exportDuringDelayedDeletion("_SUCCESS", "_INCOMPLETE");
+    ExpectedFailure.assertBugShows(
+        2442, "_SUCCESS", () -> assertThat(server.getObjects()).containsKey(" a/_SUCCESS"));
+  }
+
+  /**
+   * Fails an export at its first change of {@code deniedName} after the claim. Its deletion of
+   * {@code delayedName} takes effect after another export, whose counts this returns.
+   */
+  private String exportDuringDelayedDeletion(String delayedName, String deniedName)
+      throws SQLException, InterruptedException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    CountDownLatch isDelayed = new CountDownLatch(1);
+    CountDownLatch resumption = new CountDownLatch(1);
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    server.setInterceptor(
+        request -> {
+          if (request.key().contains(deniedName)
+              && !request.hasMethod("HEAD")
+              && server.getObjects().size() > 1
+              && !hasFailed.getAndSet(true)) {
+            return request.sendError(403, "AccessDenied");
+          }
+          if (request.hasMethod("DELETE")
+              && request.key().contains(delayedName)
+              && isDelayed.getCount() > 0) {
+            isDelayed.countDown();
+            resumption.await();
+          }
+          return false;
+        });
+    FutureTask<Boolean> first = createFailingExport("58030");
+    Thread.startVirtualThread(first);
+    isDelayed.await();
+    server.getObjects().clear();
+    String counts = selectValue(createCall(location, "SELECT 2"));
+    resumption.countDown();
+    Futures.await(first);
+    return counts;
+  }
+
+  private FutureTask<Boolean> createFailingExport(String sqlState) {
+    return new FutureTask<>(
+        () -> {
+          try (SqlClient client = new SqlClient(cluster.connect())) {
+            client.assertError(createCall(location, "SELECT 1"), sqlState);
+          }
+          return true;
+        });
   }
 
   @ParameterizedTest

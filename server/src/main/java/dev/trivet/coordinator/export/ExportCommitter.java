@@ -7,10 +7,11 @@ import dev.trivet.export.ExportedFiles;
 import dev.trivet.io.Futures;
 import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.external.ObjectStore;
+import dev.trivet.io.external.ObjectUpload;
 import dev.trivet.io.external.ObjectUpload.Receipt;
 import dev.trivet.io.external.StoreLocation;
-import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,8 +28,10 @@ import org.slf4j.LoggerFactory;
  * Claims an empty destination with a marker, and publishes one set of files there. The marker stays
  * for as long as only some of them may be visible, so also if the coordinator dies.
  *
- * <p>All exports use the same file names, and an operator may empty or replace the destination at
- * any time. So a file is published or deleted only while this export's marker is there.
+ * <p>An operator may empty or replace the destination at any time. So a file is published or
+ * deleted only while this export's marker is there. A request can still take effect after another
+ * export has claimed the destination. It then publishes nothing, because the claim discards all
+ * uploads, and it deletes no rows, because the data files of two exports have different names.
  *
  * <p>The steps run in order on one platform thread. A cancellation returns at once, and the cleanup
  * follows the step that it interrupted.
@@ -52,6 +55,7 @@ public final class ExportCommitter implements AutoCloseable {
   // Only the steps use these.
   private boolean hasMarker;
   private boolean isClaimed;
+  private boolean mayHaveSuccess;
   private List<Receipt> publishedFiles = List.of();
 
   /** Performs no I/O. */
@@ -68,6 +72,9 @@ public final class ExportCommitter implements AutoCloseable {
         () -> {
           checkEmpty();
           writeMarker();
+          checkEmpty();
+          discardUploads();
+          // An earlier export may have published an upload just before it was discarded.
           checkEmpty();
           isClaimed = true;
         });
@@ -89,11 +96,7 @@ public final class ExportCommitter implements AutoCloseable {
           requireMarker();
           discardUploads();
         });
-    runStep(
-        () -> {
-          requireMarker();
-          store.writeObject(SUCCESS_NAME, exportId.length, new ByteArrayInputStream(exportId));
-        });
+    runStep(this::publishSuccess);
     runStep(
         () -> {
           requireMarker();
@@ -127,6 +130,24 @@ public final class ExportCommitter implements AutoCloseable {
     Futures.await(CompletableFuture.runAsync(step, thread));
   }
 
+  private void publishSuccess() {
+    ObjectUpload upload = store.beginUpload(SUCCESS_NAME);
+    try {
+      upload.appendBytes(ByteBuffer.wrap(exportId));
+      Receipt receipt = upload.finishUpload();
+      requireMarker();
+      mayHaveSuccess = true;
+      store.publishUpload(receipt);
+    } catch (TrivetException error) {
+      try {
+        upload.abortUpload();
+      } catch (TrivetException abortError) {
+        error.addSuppressed(abortError);
+      }
+      throw error;
+    }
+  }
+
   private void checkEmpty() {
     Optional<String> other =
         store.listObjects("", name -> !name.equals(markerName), 1).stream().findFirst();
@@ -151,7 +172,9 @@ public final class ExportCommitter implements AutoCloseable {
       }
       requireMarker();
       discardUploads();
-      deleteOwnObject(SUCCESS_NAME);
+      if (mayHaveSuccess) {
+        deleteOwnObject(SUCCESS_NAME);
+      }
       runForAll(publishedFiles, file -> deleteOwnObject(file.name()));
     }
     deleteMarker();
@@ -180,10 +203,13 @@ public final class ExportCommitter implements AutoCloseable {
         && Arrays.equals(store.readRange(SUCCESS_NAME, 0, exportId.length), exportId);
   }
 
-  /** Frees the uploads of failed attempts. No reader sees them, so a failure only costs space. */
+  /**
+   * Frees the uploads of failed attempts and exports. No reader sees them, so a failure is ignored.
+   */
   private void discardUploads() {
     try {
       store.discardUploads(ExportTarget.FILE_PREFIX);
+      store.discardUploads(SUCCESS_NAME);
     } catch (TrivetException error) {
       LOG.warn("the export to {} may have left uploads: {}", location, error.getMessage());
     }
