@@ -1,13 +1,16 @@
-# Bug 2686: `trivet load` waits about 100 s for a frozen coordinator, not 60 s (open)
+# Bug 2686: `trivet load` waited about 100 s for a frozen coordinator, not 60 s
 
 **Found by.** An independent tester, which is a model.
 
-**Symptom.** The load fails after about 100 s, with a message that says 60 s.
+**Symptom.** The load failed after about 100 s, with a message that said 60 s.
 
-**Cause.** From reading: `CoordinatorWatchdog` needs two failed probes, and checks its deadline only between probes. Each takes 10 s
-of sleep and up to two waits of 20 s.
+**Cause.** `CoordinatorWatchdog` needed two failed probes, and checked its deadline only between probes. Each takes 10 s of sleep and up
+to two waits of 20 s.
 
-**Fix.** Not attempted. Shorter probe timeouts would fail loads on a coordinator that is only slow. The deadline must end a running
-probe, and still tolerate a loader that was itself suspended.
+**Fix.** A second thread counts the seconds since the last successful probe, and aborts the connection at the timeout. It counts
+ticks and does not read the clock, so a loader that was itself suspended does not fail.
 
-**Test.** `CoordinatorWatchdogTest.callFailsSoonAfterTheTimeout`, an expected failure.
+**Test.** `CoordinatorWatchdogTest.timeoutEndsARunningProbe`, whose probe never ends. It replaces an expected failure that compared
+elapsed time.
+
+**Cost.** One more virtual thread for each call.

@@ -1,9 +1,7 @@
 package dev.trivet.loader;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.knownbugs.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -39,18 +37,15 @@ class CoordinatorWatchdogTest extends LoadTestBase {
     }
   }
 
-  /** Two probes must time out first, which takes at least 10 s on any machine. */
+  /** No read of the probe times out, so only the watchdog's own deadline can end the call. */
   @Test
-  void callFailsSoonAfterTheTimeout() throws Exception {
+  void timeoutEndsARunningProbe() throws Exception {
     try (Relay relay = new Relay();
         LoadSession session = relay.openSession("")) {
       relay.isFrozen = true;
+      relay.sendsEndlessReplies = true;
       relay.dropSessions();
-      long startNanos = System.nanoTime();
       assertThatThrownBy(session::hasTable).hasMessageContaining("has not answered for 1 s");
-      Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-      ExpectedFailure.assertBugShows(
-          2686, "to be less than", () -> assertThat(elapsed).isLessThan(Duration.ofSeconds(5)));
     }
   }
 
@@ -60,6 +55,7 @@ class CoordinatorWatchdogTest extends LoadTestBase {
     private final List<Socket> clientSockets = new CopyOnWriteArrayList<>();
     private final List<Socket> serverSockets = new CopyOnWriteArrayList<>();
     volatile boolean isFrozen;
+    volatile boolean sendsEndlessReplies;
 
     Relay() throws IOException {
       Thread.startVirtualThread(this::acceptConnections);
@@ -99,10 +95,25 @@ class CoordinatorWatchdogTest extends LoadTestBase {
             serverSockets.add(serverSocket);
             Thread.startVirtualThread(() -> copyBytes(clientSocket, serverSocket));
             Thread.startVirtualThread(() -> copyBytes(serverSocket, clientSocket));
+          } else if (sendsEndlessReplies) {
+            Thread.startVirtualThread(() -> sendEndlessReply(clientSocket));
           }
         }
       } catch (IOException _) {
         // The listener is closed.
+      }
+    }
+
+    /** Sends an error message of 20,480 bytes at 10 bytes per second. */
+    private static void sendEndlessReply(Socket socket) {
+      try {
+        socket.getOutputStream().write(new byte[] {'E', 0, 0, 0x50, 0});
+        while (true) {
+          Thread.sleep(100);
+          socket.getOutputStream().write('x');
+        }
+      } catch (IOException | InterruptedException _) {
+        // The socket is closed.
       }
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,8 +29,7 @@ class LoadCancelTest extends LoadTestBase {
                       client.assertRows(cancel, "t");
                       return true;
                     }))
-        // The workers refuse the rows if the collector has told them of the abort already.
-        .hasMessageMatching("canceling load due to user request|.* was sealed or aborted.*");
+        .hasMessage("canceling load due to user request");
     client.assertRows("SELECT count(*) FROM canceled", "0");
     loadFiles("canceled", file);
     client.assertRows("TABLE canceled", "1");
@@ -45,10 +43,7 @@ class LoadCancelTest extends LoadTestBase {
         LoadRequest.of(cluster.getUrl() + "?application_name=refused", "refused", List.of(file));
     Throwable error = catchThrowable(() -> loadAfterAction(request, this::cancelAndDiscardLoad));
     client.assertRows("SELECT count(*) FROM refused", "0");
-    ExpectedFailure.assertBugShows(
-        2683,
-        "was sealed or aborted.*retry the load",
-        () -> assertThat(error).hasMessageContaining("canceling load"));
+    assertThat(error).hasMessage("canceling load due to user request");
   }
 
   /** Also sends the request with which the collector tells the workers of the abort. */

@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -20,6 +21,7 @@ final class CoordinatorWatchdog {
   static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
   private static final int PROBES_PER_TIMEOUT = 6;
   private static final int MIN_PROBE_TIMEOUT_SECONDS = 5;
+  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
   /** A restarted coordinator reuses process ids. Another role's start time is hidden. */
   private static final String SESSION_QUERY =
@@ -59,7 +61,9 @@ final class CoordinatorWatchdog {
 
   /** Returns the result of {@code call}, or throws 08006 once the coordinator has timed out. */
   <T> T watchCall(SqlCall<T> call) throws SQLException {
-    Thread prober = Thread.startVirtualThread(this::probeUntilTimeout);
+    AtomicLong silentTickCount = new AtomicLong();
+    Thread prober = Thread.startVirtualThread(() -> probeRepeatedly(silentTickCount));
+    Thread timer = Thread.startVirtualThread(() -> abortAtTimeout(silentTickCount));
     try {
       return call.execute();
     } catch (SQLException error) {
@@ -74,24 +78,31 @@ final class CoordinatorWatchdog {
               SqlState.CONNECTION_FAILURE.getCode(),
               error);
     } finally {
+      timer.interrupt();
       prober.interrupt();
     }
   }
 
-  private void probeUntilTimeout() {
+  private void probeRepeatedly(AtomicLong silentTickCount) {
     try {
-      long replyNanos = System.nanoTime();
-      // One failure is not enough: this process may have been suspended during that probe.
-      int failureCount = 0;
-      while (failureCount < 2 || System.nanoTime() - replyNanos < timeout.toNanos()) {
+      while (true) {
         Thread.sleep(timeout.dividedBy(PROBES_PER_TIMEOUT));
         if (probeSession()) {
-          replyNanos = System.nanoTime();
-          failureCount = 0;
-        } else {
-          failureCount++;
+          silentTickCount.set(0);
         }
       }
+    } catch (InterruptedException _) {
+      // The call has ended.
+    }
+  }
+
+  /** Counts ticks, so that a suspension of this process takes only one tick of the timeout. */
+  private void abortAtTimeout(AtomicLong silentTickCount) {
+    long maxTickCount = Math.max(timeout.toSeconds(), 2L * MIN_PROBE_TIMEOUT_SECONDS);
+    try {
+      do {
+        Thread.sleep(TICK_INTERVAL);
+      } while (silentTickCount.incrementAndGet() < maxTickCount);
       if (!Thread.interrupted()) {
         hasTimedOut = true;
         connection.abort(Runnable::run);

@@ -66,8 +66,12 @@ public final class FileLoader {
                 listener,
                 splits -> {
                   reportAbsentColumns(splits, columns, defaultIndexes, listener);
-                  return SplitWriter.writeAll(
-                      ticket.get(), description.hashScheme(), splits, request);
+                  try {
+                    return SplitWriter.writeAll(
+                        ticket.get(), description.hashScheme(), splits, request);
+                  } catch (TrivetException error) {
+                    throw session.explainWriteError(error);
+                  }
                 });
         if (request.replaceRows() && !isNewTable) {
           checkReplacement(request, rows.summary().getRowCount());

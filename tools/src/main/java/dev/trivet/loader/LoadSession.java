@@ -116,6 +116,27 @@ final class LoadSession implements AutoCloseable {
         LoadDescription.class);
   }
 
+  /**
+   * Returns the error to report for {@code writeError}. Workers refuse the rows of a canceled or
+   * terminated load as they do after a restart, and only the coordinator knows the reason.
+   */
+  TrivetException explainWriteError(TrivetException writeError) {
+    if (writeError.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+      return writeError;
+    }
+    try (PreparedStatement statement = connection.prepareStatement("CALL trivet.check_load(?)")) {
+      statement.setString(1, tableName);
+      boolean _ = watchdog.watchCall(statement::execute);
+      return writeError;
+    } catch (SQLException error) {
+      TrivetException reason = SqlUrl.translateError(error);
+      return reason.getSqlState() == SqlState.QUERY_CANCELED
+              || reason.getSqlState() == SqlState.ADMIN_SHUTDOWN
+          ? reason
+          : writeError;
+    }
+  }
+
   /** Throws, now or at the commit, if the label is committed with other rows. */
   void recordChecksum(RowChecksum checksum) throws SQLException {
     if (!label.isEmpty()) {

@@ -39,12 +39,14 @@ import org.jspecify.annotations.Nullable;
  * the load label is already committed. {@code trivet.finish_load(summary)} takes the writers'
  * {@link WriteSummary}. {@code trivet.record_checksum(checksum)} takes the {@link RowChecksum} of a
  * labeled load, also of a skipped one, for which {@code trivet.describe_table(table)} returns a
- * {@link LoadDescription}. All records travel as Base64.
+ * {@link LoadDescription}. {@code trivet.check_load(table)} fails if the load was canceled. All
+ * records travel as Base64.
  */
 final class DirectLoads {
   private static final String BEGIN_LOAD = "trivet.begin_load";
   private static final String FINISH_LOAD = "trivet.finish_load";
   private static final String RECORD_CHECKSUM = "trivet.record_checksum";
+  private static final String CHECK_LOAD = "trivet.check_load";
   private static final String DESCRIBE_TABLE = "trivet.describe_table";
   private static final List<ResultColumn> LAYOUT_COLUMNS =
       List.of(ResultColumn.of("layout", DataType.TEXT));
@@ -95,6 +97,7 @@ final class DirectLoads {
               List.of(
                   List.of(encodeRecord(describeInput(resolveTable(argument, context), context)))));
       case RECORD_CHECKSUM -> recordChecksum(argument.data(), transaction, context.getSession());
+      case CHECK_LOAD -> checkLoad(transaction);
       default -> finishLoad(argument.data(), transaction, context, record);
     };
   }
@@ -114,7 +117,8 @@ final class DirectLoads {
 
   private static @Nullable Bytes bindArgument(Statement.Call call, StatementContext context) {
     String name = call.procedure().toString();
-    if (!List.of(BEGIN_LOAD, FINISH_LOAD, RECORD_CHECKSUM, DESCRIBE_TABLE).contains(name)
+    if (!List.of(BEGIN_LOAD, FINISH_LOAD, RECORD_CHECKSUM, CHECK_LOAD, DESCRIBE_TABLE)
+            .contains(name)
         || call.arguments().size() != 1) {
       throw new TrivetException(
           SqlState.UNDEFINED_FUNCTION,
@@ -159,6 +163,20 @@ final class DirectLoads {
     return Result.ofTag("CALL");
   }
 
+  private Result checkLoad(Transaction transaction) {
+    if (open == null || open.load() == null || !open.transaction().equals(transaction)) {
+      throw createOrderError(CHECK_LOAD);
+    }
+    if (cancelableLoad.get() == null) {
+      throw createCancelError();
+    }
+    return Result.ofTag("CALL");
+  }
+
+  private static TrivetException createCancelError() {
+    return new TrivetException(SqlState.QUERY_CANCELED, "canceling load due to user request");
+  }
+
   private Result finishLoad(
       byte[] encodedSummary,
       Transaction transaction,
@@ -169,7 +187,7 @@ final class DirectLoads {
     }
     Load load = open.load();
     if (!cancelableLoad.compareAndSet(load, null)) {
-      throw new TrivetException(SqlState.QUERY_CANCELED, "canceling load due to user request");
+      throw createCancelError();
     }
     record.setTarget(
         context
