@@ -1,17 +1,27 @@
-# Bug 2471: one clock far ahead puts all later commits in the future (open)
+# Bug 2471: one clock far ahead put all later commits in the future
 
-**Found by** an independent tester (a model), as a lead from reading ded4da57. It was not run on real processes.
+**Found by** an independent tester (a model), as a lead from reading ded4da57.
 
-**Symptom.** After one commit from a clock far ahead, `FOR SYSTEM_TIME AS OF now()` omits all later commits until that time has come.
-A leader with such a clock also expires all retained rows.
+**Symptom.** After one commit from a clock far ahead, `FOR SYSTEM_TIME AS OF now()` omitted all later commits until that time had come.
+A leader with such a clock also expired all retained rows. By the same mistake, a clock 30 days ahead dropped the query history, and a clock
+far behind dated a `DELETE` too early.
 
-**Cause.** A commit takes its coordinator's clock unchecked, and commit times never decrease.
+**Cause.** Commits and expiry took their coordinator's clock unchecked, and commit times never decrease.
 
-**What failed.** `ClusterClock` (ac49eb7f) polled up to six other nodes. If most were over 5 s from the local clock, commits, reads of the past
-and the expiry used their median. It caused [a loss](bug-2662-worker-clocks-expire-undo-data.md) from one host's clock, and
+**What failed.** `ClusterClock` (ac49eb7f) replaced the local time by the median of up to six other nodes. It caused
+[a loss](bug-2662-worker-clocks-expire-undo-data.md) from one host's clock, and
 [a wrong answer](bug-2663-now-and-commits-use-different-clocks.md) from an offset of 20 s, so it was reverted.
 
-**Left to try.** One vote for each host, the earlier of the local and the agreed time for the expiry, and one clock for commits, `now()` and
-the history. Alternatively, a coordinator that disagrees with the others refuses commits and expires nothing.
+**Fix.** `ClockGuard` samples the other coordinators' clocks once a second. A coordinator that is over 5 s ahead of all of them, or behind all,
+refuses transactions and reads of the past. So a transaction never gets another time than `now()` has, which excludes bug 2663. Its
+other entries, such as repairs, get the median time, or none before the first sample. The expiry uses the local time or an earlier one,
+never a later one, which excludes bug 2662. Workers count only for a coordinator that runs alone.
 
-**Test.** `CommitClockTest` is an expected failure. It applies entries to a catalog state, and does not cover the expiry.
+**Test.** `ClockSkewTest`.
+
+**Cost.** Two messages a second from each coordinator, and none for a commit. A coordinator with a skewed clock takes no writes. If a
+coordinator is declared gone and the other two disagree, both can refuse.
+
+**Open.** Two of three clocks that are ahead by the same amount still have the old effect. At that moment they look like time that has passed.
+After their correction, the later commits' true times are not known, because they were not stored. Lowering the stored times was
+rejected: two clocks that are behind would then rewrite true times. `CommitClockTest` is the expected failure.

@@ -6,6 +6,6 @@
 
 **Cause.** `ClusterClock` always polled the coordinators and the same four workers, whatever their hosts. Those had four of seven votes.
 
-**Fix.** `ClusterClock` is reverted, which reopens bug 2471. No worker's clock affects commit times or the retention.
+**Fix.** `ClusterClock` was reverted. In the second fix of bug 2471, no other node's clock can advance the expiry.
 
 **Test.** The tester's script, which shifts the clocks of real processes. The suite has none, because its nodes share one clock.

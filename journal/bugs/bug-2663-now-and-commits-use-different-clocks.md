@@ -6,6 +6,6 @@
 
 **Cause.** Commits used `ClusterClock`, but `now()`, `clock_timestamp()` and the history used the local clock.
 
-**Fix.** `ClusterClock` is reverted, which reopens bug 2471. A coordinator has one clock for all of them.
+**Fix.** `ClusterClock` was reverted. A coordinator has one clock for all of them, and with the second fix of bug 2471 refuses commits if that is skewed.
 
 **Test.** The tester's script, which shifts the clock of a real process. The suite has none, because its nodes share one clock.

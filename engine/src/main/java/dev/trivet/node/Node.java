@@ -39,7 +39,7 @@ public final class Node implements AutoCloseable {
   private static final int LANES_PER_EVENT_LOOP = 4;
 
   private final NodeConfig config;
-  private final Clock clock = Clock.getSystemClock();
+  private final Clock clock;
   private final Deque<AutoCloseable> services = new ArrayDeque<>();
   private final Map<Disk, OwnerFile> ownerFiles = new HashMap<>();
   private final List<Disk> disks;
@@ -47,8 +47,9 @@ public final class Node implements AutoCloseable {
   private final CompletableFuture<Void> restartRequest = new CompletableFuture<>();
   private volatile Runnable drainAction = () -> {};
 
-  private Node(NodeConfig config) {
+  private Node(NodeConfig config, Clock clock) {
     this.config = config;
+    this.clock = clock;
     try {
       disks = openDisks();
       transport = addService(openTransport());
@@ -64,7 +65,12 @@ public final class Node implements AutoCloseable {
 
   /** Opens a node and builds its services with {@code assembler}, closing it if that fails. */
   public static <T> T assemble(NodeConfig config, Function<Node, T> assembler) {
-    Node node = new Node(config);
+    return assemble(config, Clock.getSystemClock(), assembler);
+  }
+
+  /** Like {@link #assemble(NodeConfig, Function)}, for a node that reads {@code clock}. */
+  public static <T> T assemble(NodeConfig config, Clock clock, Function<Node, T> assembler) {
+    Node node = new Node(config, clock);
     try {
       return assembler.apply(node);
     } catch (RuntimeException e) {
@@ -86,9 +92,8 @@ public final class Node implements AutoCloseable {
   }
 
   /** Starts with the time, so that the older of two processes has the lower incarnation. */
-  private static long createIncarnation() {
-    return Clock.getSystemClock().getEpochMillis() * 1_000_000
-        + ThreadLocalRandom.current().nextInt(1_000_000);
+  private long createIncarnation() {
+    return clock.getEpochMillis() * 1_000_000 + ThreadLocalRandom.current().nextInt(1_000_000);
   }
 
   private static String readTrimmedFile(Path file, UnaryOperator<String> trimmer) {
@@ -242,6 +247,7 @@ public final class Node implements AutoCloseable {
     opened.setProbeInterval(
         config.timing().failureTimeout().dividedBy(PROBE_TICKS_PER_FAILURE_TIMEOUT));
     opened.registerOnEventLoop(NodeMessages.Ping.class, _ -> true);
+    opened.registerOnEventLoop(ReadClock.class, _ -> clock.getEpochMicros());
     config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
     return opened;
   }

@@ -33,6 +33,8 @@ public interface Catalog {
   /** Returns the {@link CatalogHistory id offset} of the entries that this process commits. */
   long getIdOffset();
 
+  CatalogClock getClock();
+
   /** Returns this coordinator's copy, which may be behind and holds no lease. */
   CatalogState getLocalState();
 }

@@ -13,6 +13,7 @@ import dev.trivet.coordinator.maintenance.LeaderLinkMonitor;
 import dev.trivet.coordinator.maintenance.LegacyDirectoryVerifier;
 import dev.trivet.coordinator.maintenance.Maintenance;
 import dev.trivet.coordinator.maintenance.RollbackGuard;
+import dev.trivet.coordinator.membership.ClockGuard;
 import dev.trivet.coordinator.membership.CoordinatorLease;
 import dev.trivet.coordinator.membership.FailureDiagnoser;
 import dev.trivet.coordinator.membership.Membership;
@@ -21,6 +22,7 @@ import dev.trivet.coordinator.membership.StallDetector;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.query.QueryRunner;
 import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.Clock;
 import dev.trivet.io.network.Tls;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.Node;
@@ -73,6 +75,7 @@ public final class Coordinator implements AutoCloseable {
                 node.getClock(),
                 config.getCoordinatorIds(),
                 config.timing().failureTimeout()));
+    catalog.setClock(node.addService(new ClockGuard(node, membership)));
     rollbackGuard = node.addService(new RollbackGuard(node, catalog, membership));
     CoordinatorLease lease =
         node.addService(
@@ -160,6 +163,11 @@ public final class Coordinator implements AutoCloseable {
 
   /** Starts a coordinator and returns before it has caught up. */
   public static Coordinator start(NodeConfig config) {
+    return start(config, Clock.getSystemClock());
+  }
+
+  /** Like {@link #start(NodeConfig)}, for a coordinator whose commits read {@code clock}. */
+  public static Coordinator start(NodeConfig config, Clock clock) {
     CoordinatorOptions options = config.coordinatorOptions();
     if (options == null) {
       throw new TrivetException(
@@ -167,7 +175,7 @@ public final class Coordinator implements AutoCloseable {
           "node_id = \"%s\"; expected one of the coordinators %s"
               .formatted(config.getNodeId(), config.getCoordinatorIds()));
     }
-    return Node.assemble(config, node -> new Coordinator(node, options));
+    return Node.assemble(config, clock, node -> new Coordinator(node, options));
   }
 
   public Node getNode() {

@@ -212,6 +212,7 @@ final class Router implements HttpHandler {
   /** Returns whether a new session could run a query now, which takes a quorum. */
   private boolean isReady() {
     try (CatalogSnapshot snapshot = sessions.getServices().catalog().openSnapshot()) {
+      sessions.getServices().catalog().getClock().checkLocalClock();
       return snapshot.getState().placement() != null && !sessions.isDraining();
     } catch (TrivetException _) {
       return false;

@@ -59,6 +59,7 @@ public final class InProcessCluster implements AutoCloseable {
   private final Map<String, Worker> workers = new ConcurrentSkipListMap<>();
   private final Map<String, Coordinator> coordinators = new ConcurrentSkipListMap<>();
   private final Map<String, NetworkFault> faults = new ConcurrentSkipListMap<>();
+  private final Map<String, Clock> clocks = new ConcurrentSkipListMap<>();
   private volatile Function<Path, String> readFileSystemId = FileSystemId::readId;
 
   private volatile int workerCount;
@@ -199,9 +200,15 @@ public final class InProcessCluster implements AutoCloseable {
               options.measuresRates() ? null : getNominalRates(config),
               root -> readFileSystemId.apply(root)));
     } else {
-      coordinators.put(nodeId, Coordinator.start(config));
+      coordinators.put(
+          nodeId, Coordinator.start(config, clocks.getOrDefault(nodeId, Clock.getSystemClock())));
     }
     getNode(nodeId).getTransport().setFault(faults.getOrDefault(nodeId, NetworkFault.NONE));
+  }
+
+  /** Sets the clock that a coordinator has from its next start on. */
+  void setClock(String nodeId, Clock clock) {
+    clocks.put(nodeId, clock);
   }
 
   /** Sets the rack that a node has from its next start on. */

@@ -1,6 +1,7 @@
 package dev.trivet.catalog.raft;
 
 import dev.trivet.catalog.Catalog;
+import dev.trivet.catalog.CatalogClock;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +47,21 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   private record Attempt(String leaderId, QuorumDeadline deadline) {}
 
+  private record UncheckedClock(Clock clock) implements CatalogClock {
+    @Override
+    public void checkLocalClock() {}
+
+    @Override
+    public OptionalLong findCommitMicros() {
+      return OptionalLong.of(clock.getEpochMicros());
+    }
+
+    @Override
+    public long getRetentionMicros() {
+      return clock.getEpochMicros();
+    }
+  }
+
   /** Leaves room to add a version. */
   private final long idOffset =
       new SecureRandom()
@@ -59,6 +76,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private final SnapshotLeases leases = new SnapshotLeases();
   private volatile Consumer<Set<Long>> rollbackCheck = _ -> {};
   private volatile Supplier<Runnable> leaseChecks = () -> () -> {};
+  private volatile CatalogClock catalogClock;
   private volatile long limitBytes = CatalogSizeLimit.DEFAULT_BYTES;
   private volatile boolean hasCaughtUp;
   private volatile boolean hasSavedOwnEntry;
@@ -72,6 +90,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
       Duration failureTimeout) {
     this.transport = transport;
     this.clock = clock;
+    catalogClock = new UncheckedClock(clock);
     this.memberIds = memberIds;
     Duration electionTimeout = failureTimeout.dividedBy(ELECTION_TIMEOUTS_PER_FAILURE_TIMEOUT);
     quorumTimeout = failureTimeout.plus(electionTimeout.multipliedBy(2));
@@ -165,6 +184,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   }
 
   @Override
+  public CatalogClock getClock() {
+    return catalogClock;
+  }
+
+  @Override
   public CatalogState getLocalState() {
     return findStateMachine().map(CatalogStateMachine::getState).orElse(CatalogState.EMPTY);
   }
@@ -213,6 +237,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     leaseChecks = checks;
   }
 
+  /** Replaces the local clock as the source of the entries' times. */
+  public void setClock(CatalogClock newClock) {
+    catalogClock = newClock;
+  }
+
   /** Replaces the size of the catalog up to which this coordinator's commits may add to it. */
   public void setLimitBytes(long newLimitBytes) {
     limitBytes = newLimitBytes;
@@ -250,7 +279,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
             offset,
             getLocalState().version(),
             List.copyOf(changes),
-            clock.getEpochMicros(),
+            chooseEntryMicros(),
             part);
     try {
       return StoredFormat.encode(entry, RaftSettings.MAX_ENTRY_BYTES);
@@ -264,6 +293,19 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
               .formatted(RaftSettings.MAX_ENTRY_BYTES),
           e);
     }
+  }
+
+  /** With 0, an entry gets the time just after its predecessor's, so the first needs a real one. */
+  private long chooseEntryMicros() {
+    if (getLocalState().retention().commitMicros() == 0) {
+      try {
+        catalogClock.checkLocalClock();
+      } catch (TrivetException _) {
+        // The check has collected the other nodes' times, which replace the local one.
+        Futures.checkInterrupted();
+      }
+    }
+    return catalogClock.findCommitMicros().orElse(0);
   }
 
   /**

@@ -8,7 +8,6 @@ import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
-import dev.trivet.io.Clock;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -16,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Commits a round's {@link ReleasePlan}. The next round deletes the files. */
-record HistoryReleaser(Catalog catalog, Clock clock) {
+record HistoryReleaser(Catalog catalog) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryReleaser.class);
 
   /**
@@ -34,7 +33,12 @@ record HistoryReleaser(Catalog catalog, Clock clock) {
     Set<Long> pinnedIds =
         leases.loads().stream().map(SnapshotLeases.LeasedLoad::loadId).collect(Collectors.toSet());
     ReleasePlan plan =
-        new ReleasePlan(state, clock.getEpochMicros(), inventory.replies(), pinnedIds, workers);
+        new ReleasePlan(
+            state,
+            catalog.getClock().getRetentionMicros(),
+            inventory.replies(),
+            pinnedIds,
+            workers);
     List<Change> changes = plan.createChanges();
     if (changes.isEmpty()) {
       return false;

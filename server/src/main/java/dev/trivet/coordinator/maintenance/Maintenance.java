@@ -334,7 +334,7 @@ public final class Maintenance implements AutoCloseable {
                 repairs.loadIds());
         new DamagedFiles(snapshot.getState(), inventory.excludeSections(protectedIds))
             .deleteObstructingFiles(round);
-        if (new HistoryReleaser(catalog, node.getClock())
+        if (new HistoryReleaser(catalog)
             .releaseHistory(
                 snapshot.getState(), activity.leases(), inventory, membership.getWorkers())) {
           rounds.trigger();

@@ -130,6 +130,7 @@ public final class PastTables implements AutoCloseable {
    * Ensures that no later commit gets a time up to {@code micros}, which would change the answer.
    */
   private void advanceCommitTime(long micros) {
+    catalog.getClock().checkLocalClock();
     if (micros <= catalog.getLocalState().retention().commitMicros()) {
       return;
     }

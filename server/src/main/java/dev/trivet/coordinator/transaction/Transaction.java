@@ -450,6 +450,7 @@ public final class Transaction implements AutoCloseable {
       }
       entry.add(new Change.RequireEpoch(placement.epoch()));
       entry.addAll(getChanges(preconditions));
+      catalog.getClock().checkLocalClock();
       try {
         return commitsInParts
             ? MultipartCommit.commitChanges(transactions, entry)

@@ -4,6 +4,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
@@ -97,7 +98,7 @@ final class HistoryWriter {
   }
 
   private void dropExpiredTables() {
-    if (HistoryTables.of(services.catalog().getLocalState(), Instant.now())
+    if (HistoryTables.of(services.catalog().getLocalState(), getRetentionTime())
         .findExpiredTables()
         .isEmpty()) {
       return;
@@ -129,8 +130,12 @@ final class HistoryWriter {
   private HistoryTables readTables() {
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       snapshot.checkNotBehind();
-      return HistoryTables.of(snapshot.getState(), Instant.now());
+      return HistoryTables.of(snapshot.getState(), getRetentionTime());
     }
+  }
+
+  private Instant getRetentionTime() {
+    return Retention.toInstant(services.catalog().getClock().getRetentionMicros());
   }
 
   private void loadEntries(HistoryTables tables, List<HistoryEntry> entries) {
@@ -144,6 +149,8 @@ final class HistoryWriter {
             entriesByTable.put(
                 tables.findOpenTable(series).orElseGet(() -> createTable(tables, series)).id(),
                 members));
+    // A refusal at the commit would follow a load of the whole buffer.
+    services.catalog().getClock().checkLocalClock();
     long storedBytes = tables.tables().stream().mapToLong(Table::getStoredBytes).sum();
     try (Transaction transaction = services.transactions().begin(false)) {
       List<Long> loadIds = new ArrayList<>();

@@ -6,6 +6,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
@@ -103,7 +104,9 @@ public record SystemTables(StatementContext context) implements CatalogSource {
   @Override
   public VirtualTables.StoredRows getHistoryRows() {
     context.markHistoryRead();
-    return HistoryTables.of(getSnapshot().getState(), Instant.now()).selectRows(getAccess());
+    long nowMicros = context.getSession().getServices().catalog().getClock().getRetentionMicros();
+    return HistoryTables.of(getSnapshot().getState(), Retention.toInstant(nowMicros))
+        .selectRows(getAccess());
   }
 
   @Override

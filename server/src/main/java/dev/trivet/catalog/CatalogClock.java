@@ -1,0 +1,24 @@
+package dev.trivet.catalog;
+
+import java.util.OptionalLong;
+
+/**
+ * The source of commit times, in microseconds since 1970-01-01 UTC. They never decrease, and decide
+ * what expires, so one wrong reading would have a permanent effect.
+ */
+public interface CatalogClock {
+  /**
+   * Throws unless the local clock may give the time of a transaction or of a read of the past. It
+   * may have to ask other nodes.
+   */
+  void checkLocalClock();
+
+  /**
+   * Returns the local time, or that of the other nodes if they contradict it. Returns nothing while
+   * no comparison has been possible. Does not block.
+   */
+  OptionalLong findCommitMicros();
+
+  /** Returns the time from which retention periods count back. If in doubt, it is too early. */
+  long getRetentionMicros();
+}

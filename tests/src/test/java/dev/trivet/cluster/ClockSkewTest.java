@@ -1,0 +1,144 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.trivet.io.Clock;
+import dev.trivet.pgwire.SqlClient;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One coordinator's wrong clock expires nothing, and hides no commit from a read of the past. */
+class ClockSkewTest extends LoadFixture {
+  private static final String PRESENT_ROWS =
+      "SELECT id FROM sales FOR SYSTEM_TIME AS OF now() ORDER BY 1";
+
+  private final Map<String, Duration> skews = new ConcurrentHashMap<>();
+
+  private final class SkewedClock implements Clock {
+    private final String nodeId;
+
+    SkewedClock(String nodeId) {
+      this.nodeId = nodeId;
+    }
+
+    @Override
+    public long getNanoTime() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return getEpochMicros() / 1000;
+    }
+
+    @Override
+    public long getEpochMicros() {
+      return Clock.getSystemClock().getEpochMicros()
+          + 1000 * skews.getOrDefault(nodeId, Duration.ZERO).toMillis();
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {
+      Clock.getSystemClock().schedule(delayNanos, task);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void leaderWithAClockFarAheadExpiresNothing(int coordinatorCount) throws SQLException {
+    startClusterWithTables(coordinatorCount);
+    String leaderId = cluster.waitForLeader();
+    executeSql(leaderId, "INSERT INTO sales VALUES (1); DROP TABLE sales");
+    assertThat(countHistoryRows(leaderId)).isEqualTo("1");
+
+    skews.put(leaderId, Duration.ofDays(100));
+    waitForMaintenanceRounds();
+    assertThat(countHistoryRows(leaderId)).isEqualTo("1");
+    skews.clear();
+
+    executeSql(leaderId, "UNDROP TABLE sales");
+    assertThat(selectRows(leaderId, PRESENT_ROWS)).containsExactly("1");
+    assertThat(countHistoryRows(leaderId)).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {172_800, 20, -172_800})
+  void skewedCoordinatorRefusesCommitsAndOthersAnswerExactly(int skewSeconds) throws SQLException {
+    startClusterWithTables(3);
+    skews.put(COORDINATOR, Duration.ofSeconds(skewSeconds));
+    for (String sql : List.of("INSERT INTO sales VALUES (1)", "DROP TABLE sales", PRESENT_ROWS)) {
+      assertThatThrownBy(() -> executeSql(COORDINATOR, sql))
+          .hasMessageContaining("the clock of coordinator " + COORDINATOR);
+    }
+    executeSql("coordinator-1", "INSERT INTO sales VALUES (2)");
+    assertThat(selectRows("coordinator-2", PRESENT_ROWS)).containsExactly("2");
+    assertThat(selectRows(COORDINATOR, "TABLE sales")).containsExactly("2");
+
+    skews.clear();
+    executeSql(COORDINATOR, "INSERT INTO sales VALUES (3)");
+    assertThat(selectRows(COORDINATOR, PRESENT_ROWS)).containsExactly("2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void startWithAClockFarAheadHidesNoLaterCommit(int coordinatorCount) throws SQLException {
+    startClusterWithTables(coordinatorCount);
+    cluster.killNode(COORDINATOR);
+    skews.put(COORDINATOR, Duration.ofDays(2));
+    cluster.startNode(COORDINATOR);
+    cluster.waitUntilReady();
+    openSnapshot(COORDINATOR).close();
+    skews.clear();
+
+    executeSql(COORDINATOR, "INSERT INTO sales VALUES (1)");
+    assertThat(selectRows(COORDINATOR, PRESENT_ROWS)).containsExactly("1");
+  }
+
+  @Test
+  void stepOfAllClocksRefusesNothing() throws SQLException {
+    startClusterWithTables(3);
+    cluster.getCoordinatorIds().forEach(nodeId -> skews.put(nodeId, Duration.ofHours(1)));
+    executeSql(COORDINATOR, "INSERT INTO sales VALUES (1)");
+  }
+
+  private void startClusterWithTables(int coordinatorCount) throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2).withCoordinatorCount(coordinatorCount));
+    for (String nodeId : cluster.getCoordinatorIds()) {
+      cluster.setClock(nodeId, new SkewedClock(nodeId));
+      cluster.killNode(nodeId);
+    }
+    cluster.getCoordinatorIds().forEach(cluster::startNode);
+    cluster.waitUntilReady();
+    executeSql(COORDINATOR, "CREATE TABLE sales (id int)");
+  }
+
+  /** Waits for the row, because a read waits only a limited time for the buffered ones. */
+  private String countHistoryRows(String nodeId) throws SQLException {
+    String query = "SELECT count(*) FROM system.query_history WHERE command_tag = 'DROP TABLE'";
+    try (SqlClient client = new SqlClient(cluster.connect(nodeId))) {
+      InProcessCluster.waitUntil(
+          "the history has the drop", () -> !client.selectRows(query).equals(List.of("0")));
+      return client.selectRows(query).getFirst();
+    }
+  }
+
+  private void executeSql(String nodeId, String sql) throws SQLException {
+    try (var connection = cluster.connect(nodeId);
+        var statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private List<String> selectRows(String nodeId, String query) throws SQLException {
+    try (SqlClient client = new SqlClient(cluster.connect(nodeId))) {
+      return client.selectRows(query);
+    }
+  }
+}
