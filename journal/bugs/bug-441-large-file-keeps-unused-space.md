@@ -36,7 +36,7 @@ space that was reserved for rewrites kept this case's unused space, and more cas
 
 **Cost.** One sync for each part with a tombstone. Data files are no longer immutable, so a copy of a running worker's directory can have
 a hole without its tombstone, which is then a corrupt section. On a file system without holes, a full worker frees a file's space
-only once the rewrite fits; temporary moves used to cover that.
+only once the rewrite fits; [temporary moves](bug-1411-large-old-files-without-holes.md) later returned for that.
 
 **Tests.** `SectionEraserTest` measures the allocated blocks on a full disk, and covers a crash before the holes, open readers and hard links.
 `MoveSpaceTest.fileThatFillsMostOfEveryDiskIsFreed` runs the leader's plans on a model in which a deletion frees the space.

@@ -10,8 +10,12 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.storage.table.StoredLoad;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,35 @@ class ResizeTest extends LoadFixture {
         .containsOnly("member16");
     cluster.killNode("worker-0");
     assertLoads(0, 1);
+  }
+
+  /** A second hard link rules out holes, and a disk has no room for the rest of its file. */
+  @Test
+  void addedWorkersFreeTheSpaceOfFullOnesWithoutHoles() throws IOException {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    queryStrings(
+        "CREATE TABLE u AS SELECT md5(i::text) AS note FROM generate_series(1, 200000) s(i)");
+    List<Path> oldFiles = new ArrayList<>();
+    for (String nodeId : cluster.getWorkerIds()) {
+      for (Path file : listFiles(nodeId, ".*\\.data")) {
+        Files.createLink(directory.resolve(nodeId + file.getFileName()), file);
+        oldFiles.add(file);
+      }
+      cluster
+          .getNode(nodeId)
+          .getDisks()
+          .getFirst()
+          .setCapacityBytes(getDataBytes(nodeId) * 100 / 97);
+    }
+
+    getClient().addWorkers(List.of(cluster.addWorker(1), cluster.addWorker(1)));
+
+    InProcessCluster.waitUntil(
+        "the old files are deleted", () -> oldFiles.stream().noneMatch(Files::exists));
+    waitForBalance();
+    waitForExactlyTwoCopies();
+    cluster.killNode("worker-0");
+    assertThat(queryStrings("SELECT count(DISTINCT note) FROM u")).containsExactly("200000");
   }
 
   @Test

@@ -49,6 +49,7 @@ public final class SectionStore {
     final Map<Long, StripedFile> files = new HashMap<>();
     final Set<Long> retainedFileIds = new HashSet<>();
     final Set<Long> uncheckedFileIds = new HashSet<>();
+    final Map<Long, Long> unusedBytesByFile = new HashMap<>();
     final Map<Disk, Long> bytesByDisk = new HashMap<>();
     List<FileInventory> fileInventories = List.of();
     long indexBytes;
@@ -70,6 +71,7 @@ public final class SectionStore {
           sections.values().stream()
               .collect(Collectors.groupingBy(section -> section.file().fileId()));
       uncheckedFileIds.retainAll(sectionsByFile.keySet());
+      unusedBytesByFile.keySet().retainAll(sectionsByFile.keySet());
       fileInventories =
           sectionsByFile.entrySet().stream()
               .map(
@@ -81,7 +83,8 @@ public final class SectionStore {
                               .mapToLong(Section::getFileBytes)
                               .toArray(),
                           uncheckedFileIds.contains(file.getKey())
-                              && !retainedFileIds.contains(file.getKey())))
+                              && !retainedFileIds.contains(file.getKey()),
+                          unusedBytesByFile.getOrDefault(file.getKey(), 0L)))
               .toList();
       storedBytes = fileInventories.stream().mapToLong(FileInventory::getLiveBytes).sum();
       bytesByDisk.clear();
@@ -294,10 +297,12 @@ public final class SectionStore {
     return sectionsByFile;
   }
 
-  /** Clears {@link FileInventory#needsCheck}. */
-  public synchronized void markChecked(StripedFile file) {
+  /** Clears {@link FileInventory#needsCheck}, and sets {@link FileInventory#unusedBytes}. */
+  public synchronized void markChecked(StripedFile file, long unusedBytes) {
     LoadFiles load = loads.get(file.loadId());
-    if (load != null && load.uncheckedFileIds.remove(file.fileId())) {
+    if (load != null) {
+      load.uncheckedFileIds.remove(file.fileId());
+      load.unusedBytesByFile.put(file.fileId(), unusedBytes);
       load.updateSizes();
     }
   }

@@ -8,6 +8,7 @@ import dev.trivet.storage.file.Section;
 import dev.trivet.storage.file.SectionDirectory;
 import dev.trivet.storage.file.SectionStore;
 import dev.trivet.storage.file.StripedFile;
+import dev.trivet.storage.table.FileInventory;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,10 +33,10 @@ public final class FileRewriter {
   /** A rewrite copies at most nine times the bytes by which it shortens a file. */
   private static final double MIN_LIVE_FRACTION = 0.9;
 
-  /** The part of the free space for a rewrite that frees what holes could not. */
-  private static final double REQUIRED_FRACTION = 0.8;
-
-  /** The part for any other rewrite. The copies of one round leave this much. */
+  /**
+   * The part of the free space for a rewrite that frees nothing beyond holes. The copies of one
+   * round leave this much.
+   */
   private static final double OPTIONAL_FRACTION = 0.2;
 
   /** Rewrites take at most a quarter of the time. */
@@ -117,17 +118,19 @@ public final class FileRewriter {
     Set<Integer> buckets = sections.stream().map(Section::bucket).collect(Collectors.toSet());
     // A rewrite also frees the space if the eraser fails.
     long holeBytes = 0;
+    long unusedBytes = 0;
     try {
       holeBytes = new SectionEraser(file, buckets, account).eraseSections();
     } finally {
       if (liveBytes < MIN_LIVE_FRACTION * (fileBytes - holeBytes)) {
-        requiredBytesByFile.put(file, (long) (liveBytes / REQUIRED_FRACTION));
+        requiredBytesByFile.put(file, FileInventory.computeRewriteSpace(liveBytes));
+        unusedBytes = fileBytes - holeBytes - liveBytes;
       } else if (liveBytes < MIN_LIVE_FRACTION * fileBytes
           || !new SectionDirectory(file, account).hasBackup()) {
         requiredBytesByFile.put(file, (long) (liveBytes / OPTIONAL_FRACTION));
       }
     }
-    store.markChecked(file);
+    store.markChecked(file, unusedBytes);
   }
 
   private Optional<StripedFile> findFittingRewrite() {

@@ -11,8 +11,15 @@ import java.util.Map;
  * @param sectionBytes the size of each, in the order of {@code buckets}
  * @param needsCheck whether an earlier process or a repair may have left work for the {@code
  *     FileRewriter}
+ * @param unusedBytes what holes could not free and a pending rewrite will, or 0 without one
  */
-public record FileInventory(BucketSet buckets, long[] sectionBytes, boolean needsCheck) {
+public record FileInventory(
+    BucketSet buckets, long[] sectionBytes, boolean needsCheck, long unusedBytes) {
+  /** Returns the free space with which a worker starts such a rewrite of {@code liveBytes}. */
+  public static long computeRewriteSpace(long liveBytes) {
+    return liveBytes + liveBytes / 4;
+  }
+
   public long getLiveBytes() {
     return Arrays.stream(sectionBytes).sum();
   }

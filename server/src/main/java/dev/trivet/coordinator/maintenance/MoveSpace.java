@@ -97,6 +97,15 @@ final class MoveSpace {
     return nodeIds.stream().allMatch(id -> availableBytesByNode.getOrDefault(id, 0L) >= bytes);
   }
 
+  /** Returns most of the space that remains on a worker once it has all its own sections. */
+  long getSpareBytes(String nodeId) {
+    long maxBytes = maxBytesByNode.getOrDefault(nodeId, 0L);
+    long incomingBytes = incomingBytesByNode.getOrDefault(nodeId, 0L);
+    return Math.min(
+        maxBytes - (long) (MergeSpace.REQUIRED_FRACTION * incomingBytes),
+        bytesUntilReleaseByNode.getOrDefault(nodeId, Long.MAX_VALUE) - incomingBytes);
+  }
+
   /** Returns whether a substitute copy of {@code bytes} may cause a release of retained data. */
   boolean mayCauseRelease(List<String> nodeIds, long bytes) {
     return nodeIds.stream().anyMatch(id -> bytesUntilReleaseByNode.getOrDefault(id, bytes) < bytes);

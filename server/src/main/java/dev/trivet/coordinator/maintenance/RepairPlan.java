@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -29,6 +30,7 @@ final class RepairPlan {
   private final StoredLoad load;
   private final MoveThrottle throttle;
   private final MoveSpace space;
+  private final TemporaryMoves temporaryMoves;
   private final ReplicaMap replicaMap;
   private final Placement placement;
   private final List<List<String>> currentReplicas;
@@ -55,8 +57,10 @@ final class RepairPlan {
       Set<String> unwritableIds,
       Set<String> degradedIds,
       MoveThrottle throttle,
-      MoveSpace space) {
+      MoveSpace space,
+      TemporaryMoves temporaryMoves) {
     this.load = load;
+    this.temporaryMoves = temporaryMoves;
     this.degradedIds = degradedIds;
     this.replicaMap = replicaMap;
     this.throttle = throttle;
@@ -99,6 +103,9 @@ final class RepairPlan {
       Set<String> overdueIds,
       MoveThrottle throttle,
       MoveSpace space) {
+    Set<String> avoidedIds = new HashSet<>(unwritableIds);
+    avoidedIds.addAll(degradedIds);
+    TemporaryMoves temporaryMoves = new TemporaryMoves(snapshot, inventory, space, avoidedIds);
     Map<Long, RepairPlan> plans = new LinkedHashMap<>();
     for (StoredLoad load : snapshot.getState().getTableIdsByLoad().keySet()) {
       plans.put(
@@ -111,7 +118,8 @@ final class RepairPlan {
               unwritableIds,
               degradedIds,
               throttle,
-              space));
+              space,
+              temporaryMoves));
     }
     Set<Long> liveIds = snapshot.getState().getLiveLoads().keySet();
     Map<Boolean, List<RepairPlan>> plansByIsLive =
@@ -194,6 +202,15 @@ final class RepairPlan {
       int bucket, List<String> holders, Set<String> upIds, Set<String> noCopyIds) {
     List<String> current = currentReplicas.get(bucket);
     List<String> placed = placement.getReplicas(bucket);
+    Optional<List<String>> temporary = temporaryMoves.findReplicas(load.loadId(), bucket);
+    if (temporary.isPresent() && holders.containsAll(current)) {
+      if (space.isCopying(load.loadId(), bucket)) {
+        isWaiting = true;
+      } else {
+        planCopies(bucket, holders, temporary.get());
+      }
+      return;
+    }
     if (current.equals(placed) && holders.containsAll(placed)) {
       return;
     }

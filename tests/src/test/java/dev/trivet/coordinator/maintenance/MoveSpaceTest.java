@@ -63,7 +63,11 @@ class MoveSpaceTest {
     }
 
     FileInventory createInventory() {
-      return new FileInventory(buckets, streamSectionBytes(loadId, buckets).toArray(), false);
+      return new FileInventory(
+          buckets,
+          streamSectionBytes(loadId, buckets).toArray(),
+          false,
+          isSparse() ? unusedBytes : 0);
     }
   }
 
@@ -94,25 +98,34 @@ class MoveSpaceTest {
     assertMoveIsComplete();
   }
 
-  /** Release 4b242d6e wrote one file for each load and worker, whatever its size. */
   @ParameterizedTest
   @CsvSource({"1, 6", "7, 6", "1, 5", "7, 5", "7, 4"})
   void addedWorkersFreeTheSpaceOfUnboundedFiles(int loadCount, int workerCount) {
     storeLoads(loadCount, 0.97);
-    List<DataFile> mergedFiles =
-        files.stream()
-            .map(
-                file ->
-                    new DataFile(
-                        file.nodeId,
-                        file.loadId,
-                        describeLoad(file.nodeId, file.loadId).buckets(),
-                        0))
-            .distinct()
-            .toList();
-    files.clear();
-    files.addAll(mergedFiles);
+    mergeFiles();
     resizeCluster(workerCount);
+    assertMoveIsComplete();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 1, 0.65", "3, 5, 0.65", "3, 5, 0.73", "5, 1, 0.64"})
+  void replacementFreesTheSpaceOfUnboundedFiles(
+      int workerCount, int loadCount, double usedFraction) {
+    placement = Placement.create(createNodes(workerCount));
+    storeLoads(loadCount, usedFraction);
+    mergeFiles();
+    mayFailCopies = usedFraction > 2.0 / 3;
+    replaceLastWorker();
+    assertMoveIsComplete();
+  }
+
+  /** The only worker with space already has the other copy of too many sections. */
+  @Test
+  void unboundedFilesAreFreedAlthoughNoSubstituteHasSpace() {
+    storeLoads(2, 0.73);
+    mergeFiles();
+    mayFailCopies = true;
+    replaceLastWorker();
     assertTwoCopies();
     if (hasHoles) {
       assertMoveIsComplete();
@@ -318,6 +331,23 @@ class MoveSpaceTest {
                 loadId == SKEWED_LOAD_ID && bucket == 0
                     ? (BUCKET_COUNT - 1) * SECTION_BYTES
                     : SECTION_BYTES);
+  }
+
+  /** Release 4b242d6e wrote one file for each load and worker, whatever its size. */
+  private void mergeFiles() {
+    List<DataFile> mergedFiles =
+        files.stream()
+            .map(
+                file ->
+                    new DataFile(
+                        file.nodeId,
+                        file.loadId,
+                        describeLoad(file.nodeId, file.loadId).buckets(),
+                        0))
+            .distinct()
+            .toList();
+    files.clear();
+    files.addAll(mergedFiles);
   }
 
   /** The worker dies and is retired. An empty one is added after the repair. */
