@@ -39,6 +39,18 @@ class PipeProducerTest extends LoadTestBase {
     client.assertRows("SELECT count(*) FROM piped", "500000");
   }
 
+  /** The loader becomes the parent of tee, so any kernel has its status. */
+  @ParameterizedTest
+  @ValueSource(strings = {"grep -v x", "head -n 9000000"})
+  void refusesOutputThatASecondPipeHasTruncated(String filter) throws Exception {
+    assertThat(
+            runPipeline(
+                "exec 3< <(exec tee >(head -n 400000 >/dev/null) < <(echo id; seq 2000000 || true));"
+                    + " exec \"$@\" < <(exec %s <&3) 3<&-".formatted(filter)))
+        .contains("standard input may be incomplete", "141");
+    client.assertRows("TABLE piped", "0");
+  }
+
   @Test
   void refusesOutputOfProducerThatFailedBeforeTheLoaderStarted() throws Exception {
     String output = runPipeline("exec 3< <(echo id; echo 1; exit 2); wait $!; \"$@\" <&3");

@@ -2,6 +2,7 @@ package dev.trivet.loader;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -20,6 +22,9 @@ import java.util.Set;
 final class PipeProducers implements AutoCloseable {
   private static final int STANDARD_INPUT = 0;
   private static final int STANDARD_OUTPUT = 1;
+  private static final int STANDARD_ERROR = 2;
+  private static final int FILE_TYPE_MASK = 0xF000;
+  private static final int FIFO_TYPE = 0x1000;
 
   /** The status of a command whose reader, such as head, needed no more input. */
   private static final int SIGPIPE_STATUS = 141;
@@ -29,12 +34,12 @@ final class PipeProducers implements AutoCloseable {
 
   private final List<WatchedProcess> producers = new ArrayList<>();
 
-  /** This process reads all their output, so another pipe has caused their SIGPIPE. */
-  private final List<WatchedProcess> directProducers = new ArrayList<>();
+  /** Their output goes only to a head, so a SIGPIPE shows that it needed no more input. */
+  private final List<WatchedProcess> truncatedProducers = new ArrayList<>();
 
   /** Must precede the first read of standard input. */
   void watchPipeline() {
-    watchWriters(readPipeName(ProcessHandle.current(), STANDARD_INPUT), new HashSet<>());
+    watchWriters(readPipeName(ProcessHandle.current(), STANDARD_INPUT), false, new HashSet<>());
   }
 
   /** Throws if a command is known to have failed. Standard input must have ended. */
@@ -42,7 +47,7 @@ final class PipeProducers implements AutoCloseable {
     Instant deadline = Instant.now().plus(EXIT_TIMEOUT);
     for (WatchedProcess producer : producers) {
       int status = producer.awaitExitStatus(deadline).orElse(0);
-      if (status != 0 && (status != SIGPIPE_STATUS || directProducers.contains(producer))) {
+      if (status != 0 && (status != SIGPIPE_STATUS || !truncatedProducers.contains(producer))) {
         throw new TrivetException(
             SqlState.BAD_COPY_FILE_FORMAT,
             "standard input may be incomplete, because %s in its pipeline ended with exit status %d; if that status is no failure, write (COMMAND || true)"
@@ -57,23 +62,59 @@ final class PipeProducers implements AutoCloseable {
   }
 
   /** A subshell decides what a failure of its children, which inherit its pipes, means. */
-  private void watchWriters(String pipeName, Set<String> visitedPipeNames) {
+  private void watchWriters(String pipeName, boolean feedsHead, Set<String> visitedPipeNames) {
     if (pipeName.isEmpty() || !visitedPipeNames.add(pipeName)) {
       return;
     }
-    boolean isDirect = visitedPipeNames.size() == 1;
     for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
       if (readPipeName(process, STANDARD_OUTPUT).equals(pipeName)
           && !inheritsPipe(process, STANDARD_OUTPUT)) {
         producers.add(new WatchedProcess(process));
-        if (isDirect) {
-          directProducers.add(producers.getLast());
+        if (feedsHead && !hasOtherPipe(process)) {
+          truncatedProducers.add(producers.getLast());
         }
         if (!inheritsPipe(process, STANDARD_INPUT)) {
-          watchWriters(readPipeName(process, STANDARD_INPUT), visitedPipeNames);
+          watchWriters(
+              readPipeName(process, STANDARD_INPUT),
+              feedsHead || isHead(process),
+              visitedPipeNames);
         }
       }
     }
+  }
+
+  /** The executable may be a multi-call binary, so this reads the name of the command. */
+  private static boolean isHead(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc/" + process.pid() + "/comm")).equals("head\n");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Returns whether {@code process} has a pipe beside its standard streams, as tee may. */
+  private static boolean hasOtherPipe(ProcessHandle process) {
+    Set<String> otherNames = listExtraPipeNames(process);
+    otherNames.removeAll(listExtraPipeNames(ProcessHandle.current()));
+    return !otherNames.isEmpty();
+  }
+
+  /** Includes named pipes. */
+  private static Set<String> listExtraPipeNames(ProcessHandle process) {
+    Set<String> names = new HashSet<>();
+    File[] links = new File("/proc/" + process.pid() + "/fd").listFiles();
+    for (File link : Objects.requireNonNullElse(links, new File[0])) {
+      try {
+        if (Integer.parseInt(link.getName()) > STANDARD_ERROR
+            && ((int) Files.getAttribute(link.toPath(), "unix:mode") & FILE_TYPE_MASK)
+                == FIFO_TYPE) {
+          names.add(Files.readSymbolicLink(link.toPath()).toString());
+        }
+      } catch (IOException _) {
+        // The descriptor was closed after the listing.
+      }
+    }
+    return names;
   }
 
   private static boolean inheritsPipe(ProcessHandle process, int descriptor) {
