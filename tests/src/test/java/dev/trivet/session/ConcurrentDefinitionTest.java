@@ -72,6 +72,9 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE TABLE copy AS TABLE secret_view | REVOKE SELECT ON secret_view FROM @user; DROP VIEW secret_view | SELECT 1
           INSERT INTO orders VALUES (3) | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DELETE FROM orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          TABLE orders | ALTER TABLE orders DROP price | DROP TABLE orders CASCADE
+          TABLE orders | ALTER TABLE orders RENAME price TO cost | ALTER TABLE orders RENAME TO old
+          TABLE order_view | ALTER TABLE orders DROP price | TRUNCATE orders
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           ALTER TABLE orders DROP price | ALTER SCHEMA @a RENAME TO @old | SELECT 1
@@ -134,6 +137,14 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
     executeSql(client, "BEGIN; CREATE TABLE @b.copy AS TABLE @a.orders");
     executeSql(user, "INSERT INTO @a.orders VALUES (3)");
     client.assertError(addPrefix("ALTER SCHEMA @a RENAME TO @old; COMMIT"), "40001", "rows");
+    client.execute("ROLLBACK");
+  }
+
+  @Test
+  void refusesSchemaRenameAfterAConcurrentColumnDrop() throws SQLException {
+    executeSql(client, "BEGIN; CREATE TABLE @b.copy AS TABLE @a.orders");
+    executeSql(user, "ALTER TABLE @a.orders DROP price");
+    client.assertError(addPrefix("ALTER SCHEMA @a RENAME TO @old; COMMIT"), "40001", "altered");
     client.execute("ROLLBACK");
   }
 

@@ -37,6 +37,9 @@ final class ReadSet {
   /** By relation id, which a rename keeps. */
   private final Map<Long, Long> firstReadVersions = new HashMap<>();
 
+  /** By table id, the definition that this transaction's first query of the table saw. */
+  private final Map<Long, Precondition> firstReadDefinitions = new HashMap<>();
+
   /** What each committed name denoted when this transaction first queried that relation. */
   private final Map<String, Precondition> firstReadRelations = new HashMap<>();
 
@@ -117,6 +120,10 @@ final class ReadSet {
               committed -> {
                 recordRelation(committed.getKey());
                 resolvedNames.recordRead(committed, statementState);
+                if (committed instanceof Table table) {
+                  firstReadDefinitions.putIfAbsent(
+                      table.id(), Precondition.SameDefinition.of(table));
+                }
               });
     }
   }
@@ -157,7 +164,10 @@ final class ReadSet {
     requireSchemaName(name);
   }
 
-  /** Requires the rows as of the first query of the table: a later query may copy none of them. */
+  /**
+   * Requires the rows and columns as of the first query of the table: a later query may copy none
+   * of them.
+   */
   void requireRows(long tableId) {
     long version = firstReadVersions.getOrDefault(tableId, statementState.version());
     findCommittedKey(tableId)
@@ -166,6 +176,7 @@ final class ReadSet {
               requireDefinition(tableId);
               requireReadRelation(name);
               preconditions.add(new Precondition.SameRows(name, version));
+              Optional.ofNullable(firstReadDefinitions.get(tableId)).ifPresent(preconditions::add);
             });
   }
 
