@@ -58,6 +58,21 @@ class UndoTest extends ModelFixture {
   }
 
   @Test
+  void timeParameterCannotDecideATypeByColumnPosition() throws SQLException {
+    executeSql("CREATE TABLE t AS SELECT timestamp '2024-01-01 09:00' AS sold_at");
+    String before = selectValue("SELECT clock_timestamp()");
+    executeSql("DROP TABLE t; CREATE TABLE t (sold_on date)");
+    String query = "SELECT count(*) FROM t FOR SYSTEM_TIME AS OF $1 s (moment) WHERE moment < ";
+    executeSql("PREPARE with_parameter AS " + query + "$2");
+    executeSql("PREPARE with_literal AS " + query + "'2024-01-01 12:00'");
+
+    getClient()
+        .assertError(
+            "EXECUTE with_parameter ('%s', '2024-01-01 12:00')".formatted(before), "0A000");
+    getClient().assertRows("EXECUTE with_literal ('%s')".formatted(before), "1");
+  }
+
+  @Test
   void pastRowsFollowUncommittedColumnChanges() throws SQLException {
     executeSql("CREATE TABLE t (id int, shelf int, price int); INSERT INTO t VALUES (1, 11, 500)");
     String past = "t" + readTimeClause();

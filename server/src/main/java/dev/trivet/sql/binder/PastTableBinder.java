@@ -17,9 +17,11 @@ import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Binds a table with FOR SYSTEM_TIME AS OF. */
@@ -58,7 +60,7 @@ record PastTableBinder(BindContext context) {
     Table rows =
         micros.isPresent() ? context.getSession().openPastTable(table, micros.getAsLong()) : table;
     if (micros.isPresent() && context.getParameters().getUseCount() > previousUseCount) {
-      checkDescribedTypes(item.name(), rows);
+      checkDescribedTypes(item.name(), rows, context.getParameters().getTypes().size() > 1);
     }
     String schemaName =
         context
@@ -74,17 +76,23 @@ record PastTableBinder(BindContext context) {
 
   /**
    * The statement was described without its time, so its other parameters and its result have the
-   * types that follow from today's columns.
+   * types that follow from today's columns. An alias list or a star matches columns by position,
+   * which matters only if the statement {@code hasOtherParameters}.
    */
-  private void checkDescribedTypes(QualifiedName name, Table rows) {
+  private void checkDescribedTypes(QualifiedName name, Table rows, boolean hasOtherParameters) {
     Table described =
         findOtherTable(name, OptionalLong.empty())
             .map(OtherTable::table)
             .orElseGet(() -> getCurrentTable(name));
-    for (ColumnLayout column : rows.layout().columns()) {
-      int index = described.getColumnNames().indexOf(column.name());
+    List<DataType> describedTypes = described.layout().getTypes();
+    List<ColumnLayout> columns = rows.layout().columns();
+    for (int position = 0; position < columns.size(); position++) {
+      ColumnLayout column = columns.get(position);
       DataType type = column.type().withoutModifiers();
-      if (index >= 0 && !described.layout().getTypes().get(index).withoutModifiers().equals(type)) {
+      if (IntStream.of(
+              described.getColumnNames().indexOf(column.name()), hasOtherParameters ? position : -1)
+          .filter(index -> index >= 0 && index < describedTypes.size())
+          .anyMatch(index -> !describedTypes.get(index).withoutModifiers().equals(type))) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "column \"%s\" of \"%s\" had type %s at that time, so the time of %s must be a literal, not a parameter"
