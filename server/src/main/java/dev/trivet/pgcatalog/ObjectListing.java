@@ -103,14 +103,15 @@ final class ObjectListing {
 
   /** Returns each name, without quotes, that denotes {@code relation} in this session. */
   List<String> listNames(Relation relation) {
-    String qualifiedName = relation.schema() + "." + relation.name();
+    String name = RelationOids.escapeName(relation.name());
+    String qualifiedName = RelationOids.escapeName(relation.schema().name()) + "." + name;
     List<String> names =
         new ArrayList<>(List.of(qualifiedName, source.getDatabaseName() + "." + qualifiedName));
     if (isVisible(relation)) {
-      names.add(relation.name());
+      names.add(name);
     }
     if (relation.stored() != null && source.getAccess().isSessionObject(relation.stored())) {
-      names.add(Schema.TEMPORARY_ALIAS + "." + relation.name());
+      names.add(Schema.TEMPORARY_ALIAS + "." + name);
     }
     return names;
   }

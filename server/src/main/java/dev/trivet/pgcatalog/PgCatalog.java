@@ -109,6 +109,11 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
   }
 
   @Override
+  public Optional<String> normalizeRelationName(String name) {
+    return new RelationOids(source, new ObjectListing(source)).normalizeName(name);
+  }
+
+  @Override
   public Optional<Integer> findOid(long relationId) {
     return Optional.of(new ObjectListing(source).getOid(relationId));
   }

@@ -7,6 +7,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.expression.value.Strings;
 import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
 import dev.trivet.plan.Expression;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.sql.parser.SqlParser;
@@ -23,13 +24,16 @@ import java.util.stream.Stream;
 record RelationOids(CatalogSource source, ObjectListing objects) {
   static final String CAST_NAME = "regclassin";
 
-  /** Folds the case outside the quotes. */
+  /**
+   * Folds the case outside the quotes, and escapes what is within them as {@link #escapeName} does.
+   */
   static final String FUNCTION_BODY =
       """
       (SELECT min(oid) FROM call_rows WHERE object_key =
-        lower(split_part($1::text, '"', 1)) || split_part($1::text, '"', 2) ||
-        lower(split_part($1::text, '"', 3)) || split_part($1::text, '"', 4) ||
-        lower(split_part($1::text, '"', 5)) || split_part($1::text, '"', 6))""";
+        lower(split_part(%1$s, '"', 1)) || replace(split_part(%1$s, '"', 2), '.', chr(2)) ||
+        lower(split_part(%1$s, '"', 3)) || replace(split_part(%1$s, '"', 4), '.', chr(2)) ||
+        lower(split_part(%1$s, '"', 5)) || replace(split_part(%1$s, '"', 6), '.', chr(2)))"""
+          .formatted("replace($1::text, '\"\"', chr(1))");
 
   static final List<ColumnDefinition> COLUMNS =
       List.of(
@@ -59,6 +63,25 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
                     .map(key -> createRow(key, relation.oid())));
   }
 
+  /** Returns what {@code regclassout} gives for the relation {@code text}, if that exists. */
+  Optional<String> normalizeName(String text) {
+    Optional<String> key =
+        text.matches("\\d+|-")
+            ? Optional.of(text)
+            : findOid(SqlParser.parseQualifiedName(text), false).map(String::valueOf);
+    return key.flatMap(
+            oid ->
+                objects
+                    .streamRelations()
+                    .filter(relation -> oid.equals(Integer.toString(relation.oid())))
+                    .findAny())
+        .map(
+            relation ->
+                objects.isVisible(relation)
+                    ? Identifiers.quoteName(relation.name())
+                    : Identifiers.quoteName(relation.schema().name(), relation.name()));
+  }
+
   private Optional<Integer> findOid(QualifiedName name, boolean requiresRelation) {
     NameResolver resolver = source.getResolver();
     Optional<String> systemSchema = resolver.findSystemSchema(name);
@@ -80,10 +103,17 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
 
   /** Returns what {@link #FUNCTION_BODY} computes from {@code name}. */
   private static String createKey(String name) {
-    String[] parts = name.split("\"", -1);
+    String[] parts = name.replace("\"\"", "\1").split("\"", -1);
     return IntStream.range(0, Math.min(6, parts.length))
-        .mapToObj(index -> index % 2 == 0 ? Strings.changeCase(parts[index], false) : parts[index])
+        .mapToObj(
+            index ->
+                index % 2 == 0 ? Strings.changeCase(parts[index], false) : escapeName(parts[index]))
         .collect(Collectors.joining());
+  }
+
+  /** Returns one part of a lookup key, which has no quote and no dot. */
+  static String escapeName(String name) {
+    return name.replace('"', '\1').replace('.', '\2');
   }
 
   private static CatalogRow createRow(String key, int oid) {

@@ -22,6 +22,7 @@ public final class FunctionRegistry {
   public static final Set<String> INTERNAL_NAMES =
       Set.of(
           "check_scale",
+          "convert_from_char",
           "convert_to_char",
           "convert_to_name",
           "convert_to_oid",

@@ -24,10 +24,14 @@ final class SystemTypeFunctions {
     registry
         .define("convert_to_char", TEXT, TEXT)
         .withTraits(Overload.Trait.INFALLIBLE)
-        .computeObject(row -> convertToChar(row.getString(0)));
+        .computeObject(row -> formatByte(parseByte(row.getString(0))));
     registry
         .define("convert_to_char", TEXT, INTEGER)
         .computeObject(row -> convertToChar(row.getInt(0)));
+    registry
+        .define("convert_from_char", INTEGER, TEXT)
+        .withTraits(Overload.Trait.INFALLIBLE)
+        .computeLong(row -> (byte) parseByte(row.getString(0)));
     registry
         .define("convert_to_name", TEXT, TEXT)
         .withTraits(Overload.Trait.INFALLIBLE)
@@ -42,12 +46,10 @@ final class SystemTypeFunctions {
   }
 
   /** A {@code "char"} is one byte. Its text is an octal escape unless the byte is ASCII. */
-  private static String convertToChar(String text) {
-    int value =
-        text.matches("\\\\[0-7]{3}")
-            ? Integer.parseInt(text.substring(1), 8) & 0xFF
-            : text.isEmpty() ? 0 : text.getBytes(StandardCharsets.UTF_8)[0] & 0xFF;
-    return formatByte(value);
+  private static int parseByte(String text) {
+    return text.matches("\\\\[0-7]{3}")
+        ? Integer.parseInt(text.substring(1), 8) & 0xFF
+        : text.isEmpty() ? 0 : text.getBytes(StandardCharsets.UTF_8)[0] & 0xFF;
   }
 
   private static String convertToChar(int code) {

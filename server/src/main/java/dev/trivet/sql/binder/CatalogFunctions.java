@@ -36,8 +36,13 @@ final class CatalogFunctions {
     List<Expression> arguments = new ArrayList<>(givenArguments);
     if (takesRelation(name, arguments.size())
         && (arguments.getFirst().type().isString() || Typing.isUntyped(arguments.getFirst()))) {
-      Expression text = context.getTyping().castExplicitly(arguments.getFirst(), DataType.TEXT);
-      arguments.set(0, bindCall("regclassin", List.of(text)).orElseThrow());
+      arguments.set(0, resolveRelation(arguments.getFirst()));
+    }
+    if (name.equals("has_table_privilege")
+        && arguments.size() == 3
+        && arguments.get(1).type().isString()
+        && !(arguments.get(1) instanceof Expression.Constant)) {
+      arguments.set(1, resolveRelation(arguments.get(1)));
     }
     arguments.replaceAll(identifiers::convertToNumber);
     return context
@@ -47,6 +52,15 @@ final class CatalogFunctions {
         .map(body -> expandBody(body, createScope(name, arguments)))
         .map(result -> requireObject(name, arguments, result))
         .map(result -> identifiers.recordCall(name, result));
+  }
+
+  /** A parameter may be a name or an OID, so it is text unless another use gives it a type. */
+  private Expression resolveRelation(Expression name) {
+    Expression text =
+        context
+            .getParameters()
+            .bindWithoutInference(() -> context.getTyping().castExplicitly(name, DataType.TEXT));
+    return bindCall("regclassin", List.of(text)).orElseThrow();
   }
 
   /** Makes a cast raise an error for a name that has no {@code oid}. */
@@ -96,8 +110,12 @@ final class CatalogFunctions {
 
   /** Binds a cast to an object identifier type, such as {@code regclass}. */
   Optional<Expression> bindCast(Expression operand, TypeName type) {
-    return type.name().startsWith("reg") && !type.array()
-        ? bindCall(type.name() + (operand.type().isInteger() ? "out" : "in"), List.of(operand))
-        : Optional.empty();
+    if (!type.name().startsWith("reg") || type.array()) {
+      return Optional.empty();
+    }
+    return operand.type().isInteger()
+        ? bindCall(type.name() + "out", List.of(operand))
+            .map(name -> context.getObjectIdentifiers().recordName(type.name(), name))
+        : bindCall(type.name() + "in", List.of(operand));
   }
 }

@@ -1,11 +1,14 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.Functions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,7 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The values of {@code regclass} and similar types that one statement has looked up by name. Each
- * is an OID, and becomes the object's name wherever its text is needed.
+ * is an OID, and becomes the object's name wherever its text is needed. A cast from an OID gives
+ * the name at once, and is recorded with the function that parses it. Likewise a {@code "char"} is
+ * a text, and becomes its code in a cast to an integer.
  */
 final class ObjectIdentifiers {
   /** By the function that looks up an OID, the one that returns its name. */
@@ -30,8 +35,16 @@ final class ObjectIdentifiers {
   private static final Set<String> TEXT_FUNCTIONS =
       Set.of("||", "concat", "concat_ws", "format", "quote_literal", "quote_nullable");
 
+  private static final Set<String> EQUALITY_OPERATORS =
+      Set.of("=", "<>", "!=", "is_not_distinct_from");
+
+  private static final String CHAR_FUNCTION = "convert_from_char";
+
   private final BindContext context;
   private final Map<Expression, String> outputFunctions = new HashMap<>();
+
+  /** By identity, because an equal constant may be a plain text. */
+  private final Set<Expression> charConstants = Collections.newSetFromMap(new IdentityHashMap<>());
 
   ObjectIdentifiers(BindContext context) {
     this.context = context;
@@ -48,6 +61,22 @@ final class ObjectIdentifiers {
     return result;
   }
 
+  /** Records that {@code name} is a cast of an OID to {@code typeName}, and returns it. */
+  Expression recordName(String typeName, Expression name) {
+    outputFunctions.put(name, typeName + "in");
+    return name;
+  }
+
+  /** Records that {@code value} is the result of a cast to {@code "char"}, and returns it. */
+  Expression recordChar(Expression value) {
+    if (value instanceof Expression.Constant) {
+      charConstants.add(value);
+    } else {
+      outputFunctions.put(value, CHAR_FUNCTION);
+    }
+    return value;
+  }
+
   /** Records that each of {@code targets} has the values of the source at its index. */
   void recordCopies(List<? extends Expression> sources, List<? extends Expression> targets) {
     recordUnion(List.of(sources), targets);
@@ -56,11 +85,11 @@ final class ObjectIdentifiers {
   /** Like {@link #recordCopies}, if a target has its values from any of {@code rows}. */
   void recordUnion(
       List<? extends List<? extends Expression>> rows, List<? extends Expression> targets) {
-    for (int index = 0; !outputFunctions.isEmpty() && index < targets.size(); index++) {
+    for (int index = 0; hasRecords() && index < targets.size(); index++) {
       int columnIndex = index;
       String outputFunction =
           findCommonFunction(rows.stream().map(row -> row.get(columnIndex)).toList());
-      if (outputFunction != null && targets.get(index).type().isInteger()) {
+      if (outputFunction != null && isValidType(outputFunction, targets.get(index).type())) {
         outputFunctions.put(targets.get(index), outputFunction);
       }
     }
@@ -71,10 +100,56 @@ final class ObjectIdentifiers {
     return type.isString() ? convertToName(value) : value;
   }
 
+  /** Returns {@code value} as the operand of an explicit cast to {@code type}. */
+  Expression convertExplicitOperand(Expression value, DataType type) {
+    String function = value.type().isString() ? findFunction(value) : null;
+    if (function == null) {
+      return convertToNumber(convertOperand(value, type));
+    }
+    if (type.isString()) {
+      // A cast to TEXT has no node, so the concatenation keeps its result apart from the operand.
+      return Functions.resolve(
+          "||", List.of(value, Expression.Constant.ofString(DataType.TEXT, "")));
+    }
+    if (function.equals(CHAR_FUNCTION)) {
+      return type.equals(DataType.INTEGER) ? Functions.resolve(function, List.of(value)) : value;
+    }
+    return type.isInteger() ? convertToNumber(bindCall(function, value)) : value;
+  }
+
   List<Expression> convertArguments(String function, List<Expression> arguments) {
+    if (arguments.size() == 2 && EQUALITY_OPERATORS.contains(function)) {
+      return List.of(
+          convertComparedValue(arguments.getFirst(), arguments.getLast()),
+          convertComparedValue(arguments.getLast(), arguments.getFirst()));
+    }
     return TEXT_FUNCTIONS.contains(function)
         ? arguments.stream().map(this::convertToName).toList()
         : arguments;
+  }
+
+  /** If {@code other} is an object's name, returns a literal or an identifier in that spelling. */
+  Expression convertComparedValue(Expression value, Expression other) {
+    String function = other.type().isString() ? findFunction(other) : null;
+    if (function == null || function.equals(CHAR_FUNCTION)) {
+      return value;
+    }
+    if (!(value instanceof Expression.Constant literal)
+        || literal.isNull()
+        || !Typing.isUntyped(literal)) {
+      return convertToName(value);
+    }
+    if (!function.equals("regclassin")) {
+      return convertToName(bindCall(function, literal));
+    }
+    // A lookup for each name of a long list would exceed the limit on tables. An index keeps its
+    // text.
+    return context
+        .getSession()
+        .getVirtualTables()
+        .normalizeRelationName(String.valueOf(literal.bytesValue()))
+        .map(name -> Expression.Constant.ofString(DataType.TEXT, name))
+        .orElse(literal);
   }
 
   /** Returns {@code value} as a plain number if it is an object identifier. */
@@ -84,7 +159,7 @@ final class ObjectIdentifiers {
 
   /** Returns {@code rows} as a client or a new table gets them. */
   Relation convertResults(Relation rows) {
-    if (rows.columns().stream().noneMatch(outputFunctions::containsKey)) {
+    if (rows.columns().stream().allMatch(column -> findOutputFunction(column) == null)) {
       return rows;
     }
     PlanBuilder builder = new PlanBuilder(context.getPlans(), rows.plan());
@@ -102,36 +177,62 @@ final class ObjectIdentifiers {
 
   private Expression convertToName(Expression value) {
     String outputFunction = findOutputFunction(value);
-    return outputFunction == null
-        ? value
-        : new CatalogFunctions(context).bindCall(outputFunction, List.of(value)).orElseThrow();
+    return outputFunction == null ? value : bindCall(outputFunction, value);
+  }
+
+  private Expression bindCall(String function, Expression argument) {
+    return new CatalogFunctions(context).bindCall(function, List.of(argument)).orElseThrow();
+  }
+
+  private boolean hasRecords() {
+    return !outputFunctions.isEmpty() || !charConstants.isEmpty();
+  }
+
+  private static boolean isValidType(String function, DataType type) {
+    return function.endsWith("out") ? type.isInteger() : type.isString();
   }
 
   private @Nullable String findOutputFunction(Expression value) {
-    if (outputFunctions.isEmpty() || !value.type().isInteger()) {
+    return value.type().isInteger() ? findFunction(value) : null;
+  }
+
+  private @Nullable String findFunction(Expression value) {
+    if (!hasRecords()) {
       return null;
+    }
+    if (charConstants.contains(value)) {
+      return CHAR_FUNCTION;
     }
     String recorded = outputFunctions.get(value);
     if (recorded != null) {
       return recorded;
     }
-    return findCommonFunction(
-        switch (value) {
-          case Expression.Coalesce coalesce -> coalesce.arguments();
-          case Expression.Case choice ->
-              Plans.concatenate(choice.results(), List.of(choice.otherwise()));
-          case Expression.Call call when Set.of("greatest", "least").contains(call.function()) ->
-              call.arguments();
-          default -> List.of();
-        });
+    String common =
+        findCommonFunction(
+            switch (value) {
+              case Expression.Coalesce coalesce -> coalesce.arguments();
+              case Expression.Case choice ->
+                  Plans.concatenate(choice.results(), List.of(choice.otherwise()));
+              case Expression.Call call
+                  when Set.of("greatest", "least").contains(call.function()) ->
+                  call.arguments();
+              default -> List.of();
+            });
+    return common != null && isValidType(common, value.type()) ? common : null;
   }
 
-  /** The common type of an object identifier and a column of numbers is a number. */
+  /**
+   * An INTEGER constant takes the type of an object identifier. A column of numbers may be an
+   * {@code oid}, which does not.
+   */
   private @Nullable String findCommonFunction(List<? extends Expression> alternatives) {
     List<@Nullable String> functions =
         alternatives.stream()
-            .filter(value -> !(value instanceof Expression.Constant constant && constant.isNull()))
-            .<@Nullable String>map(this::findOutputFunction)
+            .filter(
+                value ->
+                    !(value instanceof Expression.Constant constant
+                        && (constant.isNull() || constant.type().equals(DataType.INTEGER))))
+            .<@Nullable String>map(this::findFunction)
             .distinct()
             .toList();
     return functions.size() == 1 ? functions.getFirst() : null;

@@ -110,14 +110,13 @@ public final class TypeNames {
     return switch (type.name()) {
       case "char" -> {
         if (operand.type().isInteger()) {
-          yield typing.resolveCall(
-              "convert_to_char", typing.castExplicitly(operand, DataType.INTEGER));
+          yield typing.castToChar(typing.castExplicitly(operand, DataType.INTEGER));
         }
         if (!operand.type().isString() && !Typing.isUntyped(operand)) {
           throw SqlException.unsupported(
               "a cast of %s to \"char\"".formatted(operand.type()), type.position());
         }
-        yield typing.resolveCall("convert_to_char", value);
+        yield typing.castToChar(value);
       }
       case "name" -> typing.resolveCall("convert_to_name", value);
       case "oid" -> {

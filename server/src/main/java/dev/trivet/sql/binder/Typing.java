@@ -142,17 +142,25 @@ final class Typing {
   }
 
   Expression resolveIn(
-      Expression argument, List<Expression> values, Predicate<Expression> isUnified) {
+      Expression argument, List<Expression> givenValues, Predicate<Expression> isUnified) {
+    List<Expression> values = convertComparedValues(givenValues, argument);
     Expression test =
         resolveInZone(zone -> ComparisonResolver.resolveIn(argument, values, isUnified, zone));
     writtenForms.recordOperands(test, values);
     return markList(test, argument, values);
   }
 
-  Expression resolveEqualsAny(Expression argument, List<Expression> elements) {
+  Expression resolveEqualsAny(Expression argument, List<Expression> givenElements) {
+    List<Expression> elements = convertComparedValues(givenElements, argument);
     Expression test =
         resolveInZone(zone -> ComparisonResolver.resolveEqualsAny(argument, elements, zone));
     return markList(test, argument, elements);
+  }
+
+  private List<Expression> convertComparedValues(List<Expression> values, Expression argument) {
+    return values.stream()
+        .map(value -> objectIdentifiers.convertComparedValue(value, argument))
+        .toList();
   }
 
   private Expression markList(Expression test, Expression argument, List<Expression> values) {
@@ -192,9 +200,13 @@ final class Typing {
   }
 
   Expression castExplicitly(Expression value, DataType type) {
-    Expression argument =
-        objectIdentifiers.convertToNumber(objectIdentifiers.convertOperand(value, type));
+    Expression argument = objectIdentifiers.convertExplicitOperand(value, type);
     return markCast(argument, castWithModifiers(argument, type));
+  }
+
+  /** Converts a text or an INTEGER to {@code "char"}. */
+  Expression castToChar(Expression value) {
+    return objectIdentifiers.recordChar(resolveCall("convert_to_char", value));
   }
 
   private Expression castWithModifiers(Expression argument, DataType type) {

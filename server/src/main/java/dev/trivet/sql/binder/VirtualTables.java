@@ -51,6 +51,11 @@ public interface VirtualTables {
     return Optional.empty();
   }
 
+  /** Returns the text of the {@code regclass} that {@code name} denotes, if it denotes one. */
+  default Optional<String> normalizeRelationName(String name) {
+    return Optional.empty();
+  }
+
   /** Returns the OID by which the system tables list {@code relationId}. */
   default Optional<Integer> findOid(long relationId) {
     return Optional.empty();
