@@ -3,7 +3,6 @@ package dev.trivet.expression.function;
 import static dev.trivet.columnar.DataType.DATE;
 import static dev.trivet.columnar.DataType.TIMESTAMP;
 import static dev.trivet.columnar.DataType.TIMESTAMPTZ;
-import static dev.trivet.columnar.Interval.MICROSECONDS_PER_DAY;
 
 import dev.trivet.expression.datetime.TimeZones;
 import dev.trivet.expression.value.TypeRanges;
@@ -19,8 +18,6 @@ public final class SaturatingDateCasts {
   public static final String TIMESTAMP_FUNCTION = "saturate_to_timestamp";
   public static final String TIMESTAMPTZ_FUNCTION = "saturate_to_timestamptz";
 
-  private static final long END_DAY = TypeRanges.getMaximum(TIMESTAMP) / MICROSECONDS_PER_DAY + 1;
-
   private SaturatingDateCasts() {}
 
   static void register(FunctionRegistry registry) {
@@ -28,7 +25,8 @@ public final class SaturatingDateCasts {
         .define(TIMESTAMP_FUNCTION, TIMESTAMP, DATE)
         .withTraits(Overload.Trait.INFALLIBLE)
         .computeRow(
-            (row, _, output) -> WideDecimals.append(convertToTimestamp(row.getLong(0)), output));
+            (row, _, output) ->
+                WideDecimals.append(TypeRanges.saturateToTimestamp(row.getLong(0)), output));
     registry
         .define(TIMESTAMPTZ_FUNCTION, TIMESTAMPTZ, DATE)
         .withTraits(Overload.Trait.ZONED, Overload.Trait.INFALLIBLE)
@@ -39,12 +37,10 @@ public final class SaturatingDateCasts {
     return expression instanceof Expression.Call call && call.function().equals(TIMESTAMP_FUNCTION);
   }
 
-  public static long convertToTimestamp(long day) {
-    return Math.min(day, END_DAY) * MICROSECONDS_PER_DAY;
-  }
-
   private static long convertToInstant(Arguments row) {
-    long local = convertToTimestamp(row.getLong(0));
-    return row.getLong(0) >= END_DAY ? local : TimeZones.convertToInstant(local, row.getZone());
+    long local = TypeRanges.saturateToTimestamp(row.getLong(0));
+    return local > TypeRanges.getMaximum(TIMESTAMP)
+        ? local
+        : TimeZones.convertToInstant(local, row.getZone());
   }
 }

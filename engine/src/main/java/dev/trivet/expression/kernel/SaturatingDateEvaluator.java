@@ -3,9 +3,9 @@ package dev.trivet.expression.kernel;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
-import dev.trivet.expression.function.SaturatingDateCasts;
+import dev.trivet.expression.value.TypeRanges;
 
-/** Evaluates {@link SaturatingDateCasts#TIMESTAMP_FUNCTION}. */
+/** Evaluates {@link TypeRanges#saturateToTimestamp}. */
 public final class SaturatingDateEvaluator implements CompiledExpression {
   private final CompiledExpression argument;
   private final ResultBuffer buffer = new ResultBuffer();
@@ -21,7 +21,7 @@ public final class SaturatingDateEvaluator implements CompiledExpression {
     long[] days = input.values();
     long[] output = buffer.getValues(rowCount);
     for (int row = 0; row < rowCount; row++) {
-      output[row] = SaturatingDateCasts.convertToTimestamp(days[row]);
+      output[row] = TypeRanges.saturateToTimestamp(days[row]);
     }
     return new LongVector(output, input.nulls());
   }

@@ -50,6 +50,13 @@ public final class TypeRanges {
     };
   }
 
+  /**
+   * Returns the midnight of {@code day}, or the first value after the last timestamp if earlier.
+   */
+  public static long saturateToTimestamp(long day) {
+    return Math.min(day, TIMESTAMP_END_DAY) * MICROSECONDS_PER_DAY;
+  }
+
   public static boolean contains(DataType type, long value) {
     return value >= getMinimum(type) && value <= getMaximum(type);
   }
