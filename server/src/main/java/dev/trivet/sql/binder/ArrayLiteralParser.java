@@ -25,6 +25,13 @@ public final class ArrayLiteralParser {
     return '"' + value.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
   }
 
+  /** Like {@link #quoteElement}, but with quotes only where PostgreSQL prints them. */
+  static String formatElement(String value) {
+    return value.matches("[^{},\"\\\\\\s]+") && !value.equalsIgnoreCase("null")
+        ? value
+        : quoteElement(value);
+  }
+
   /** Passes each element to {@code consumer}, as a constant of type UNKNOWN. */
   public void parseElements(Consumer<Constant> consumer) {
     if (acceptSymbol('[')) {

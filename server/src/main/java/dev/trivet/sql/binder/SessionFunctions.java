@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the functions that read the session, as constants, so every attempt of a query agrees. */
@@ -89,7 +90,9 @@ final class SessionFunctions {
 
   private Constant formatPath(Constant includesImplicit) {
     return createText(
-        "{" + String.join(",", listPathNames(includesImplicit.equals(Constant.TRUE))) + "}");
+        listPathNames(includesImplicit.equals(Constant.TRUE)).stream()
+            .map(ArrayLiteralParser::formatElement)
+            .collect(Collectors.joining(",", "{", "}")));
   }
 
   private List<String> listPathNames(boolean includesImplicit) {
