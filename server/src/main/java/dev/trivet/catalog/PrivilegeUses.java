@@ -29,15 +29,16 @@ public final class PrivilegeUses {
   public void checkDroppedObjects(CatalogState latest) {
     for (Use use : uses) {
       long objectId = use.required.objectId();
-      if (use.revocationCount == latest.database().revocationCount()
-          || latest.findObject(objectId).isPresent()) {
+      if (latest.findObject(objectId).isPresent()) {
         continue;
       }
+      // The count covers only grants. The role may have lost a membership or an attribute too.
+      boolean hasSameGrants = use.revocationCount == latest.database().revocationCount();
       CatalogObject dropped =
           latest
               .findRetainedTable(objectId)
               .map(CatalogObject.class::cast)
-              .orElseGet(() -> AccessControl.removeGrants(use.object));
+              .orElseGet(() -> hasSameGrants ? use.object : AccessControl.removeGrants(use.object));
       if (!RoleRights.of(latest, use.required.roleId())
           .hasPrivilege(dropped, use.required.privilege())) {
         throw CatalogEditor.createConflict(

@@ -168,6 +168,49 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
     client.execute("ROLLBACK");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DROP TABLE @b.stage | @a
+          DROP TABLE @b.stage | @old
+          DROP SCHEMA @b CASCADE; CREATE SCHEMA @b | @b
+          """)
+  void refusesTruncationOfANewTableInAnotherSchemaOfThePath(String dropSql, String schemaName)
+      throws SQLException {
+    executeSql(client, "CREATE SCHEMA @old; SET search_path = @a, @b, @old");
+    executeSql(client, "CREATE TABLE @b.stage AS SELECT 1 AS id");
+    String pastTime = client.selectRows("SELECT now()").getFirst();
+    executeSql(client, dropSql);
+    executeSql(client, "BEGIN");
+    client.assertRows("SELECT * FROM stage FOR SYSTEM_TIME AS OF '%s'".formatted(pastTime), "1");
+    try (SqlClient other = connectWith("")) {
+      executeSql(other, "CREATE TABLE %s.stage AS SELECT 2 AS id".formatted(schemaName));
+    }
+    client.assertError("TRUNCATE stage; COMMIT", "40001");
+    client.execute("ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          secrets | REVOKE @group FROM @user
+          secrets | ALTER USER @user NOINHERIT
+          secret_view | REVOKE @group FROM @user
+          """)
+  void refusesCopyAfterTheLossOfAMembershipAndADrop(String sourceName, String revocationSql)
+      throws SQLException {
+    executeSql(
+        client,
+        "REVOKE SELECT ON secrets, secret_view FROM @user; GRANT SELECT ON secrets, secret_view TO @group; GRANT @group TO @user");
+    executeSql(user, "BEGIN; CREATE TABLE copy AS TABLE " + sourceName);
+    executeSql(client, revocationSql + "; DROP TABLE secrets CASCADE");
+    user.assertError("COMMIT", "40001");
+  }
+
   @Test
   void refusesDropOwnedAfterTheRoleBecameTheOwner() throws SQLException {
     executeSql(client, "GRANT SELECT ON secrets TO @group");

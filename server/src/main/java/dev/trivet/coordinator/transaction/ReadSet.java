@@ -109,6 +109,7 @@ final class ReadSet {
     // FOR SYSTEM_TIME AS OF also reads dropped tables, which visibleState lacks.
     for (long relationId : relationIds) {
       firstReadVersions.putIfAbsent(relationId, statementState.version());
+      resolvedNames.confirmLookups(relationId);
       Optional.ofNullable(statementState.retention().getHistory(relationId).dropped())
           .ifPresent(dropped -> recordRelation(dropped.table().getKey()));
     }

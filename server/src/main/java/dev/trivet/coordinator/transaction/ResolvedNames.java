@@ -60,11 +60,16 @@ final class ResolvedNames {
 
   /** Records a query of the relation, which may have reached it through a view. */
   void recordRead(StoredRelation committed, CatalogState committedState) {
-    pendingLookups.getOrDefault(committed.id(), Map.of()).forEach(firstReadOccupants::putIfAbsent);
-    pendingLookups.remove(committed.id());
+    confirmLookups(committed.id());
     firstReadOccupants.putIfAbsent(
         new Candidate(committedState.getSchema(committed).name(), committed.name()),
         new Occupant(committed.id(), ObjectIds.NONE, true));
+  }
+
+  /** Counts the lookups that have led to {@code relationId}, which may be a dropped table. */
+  void confirmLookups(long relationId) {
+    pendingLookups.getOrDefault(relationId, Map.of()).forEach(firstReadOccupants::putIfAbsent);
+    pendingLookups.remove(relationId);
   }
 
   /** Throws if a name that this transaction has queried has since led to {@code relationKey}. */

@@ -96,6 +96,14 @@ public record NameResolver(
         .toList();
   }
 
+  /** Records that {@code name}, which no schema has now, has led to the past of {@code table}. */
+  void recordPastLookup(QualifiedName name, Table table) {
+    List<String> triedNames =
+        name.schema() != null ? List.of(name.schema()) : streamTriedNames().toList();
+    lookupRecorder.accept(
+        new NameLookup(table.name(), triedNames, table.getSchemaId(), table.id(), access));
+  }
+
   /** Returns the schema of the system table that {@code name} denotes, if it denotes one. */
   public Optional<String> findSystemSchema(QualifiedName name) {
     for (String schemaName : name.schema() == null ? listPathNames(true) : List.of(name.schema())) {
@@ -273,12 +281,15 @@ public record NameResolver(
     Stream<String> skippedNames =
         qualifier != null
             ? Stream.empty()
-            : streamPathEntries(true)
-                .map(this::expandUserAlias)
-                .map(entry -> findSchema(entry).map(Schema::name).orElse(entry))
-                .takeWhile(schemaName -> !schemaName.equals(result.name()));
+            : streamTriedNames().takeWhile(schemaName -> !schemaName.equals(result.name()));
     List<String> triedNames = Stream.concat(skippedNames, Stream.of(result.name())).toList();
     lookupRecorder.accept(new NameLookup(name, triedNames, result.id(), relationId, access));
+  }
+
+  private Stream<String> streamTriedNames() {
+    return streamPathEntries(true)
+        .map(this::expandUserAlias)
+        .map(entry -> findSchema(entry).map(Schema::name).orElse(entry));
   }
 
   private Database getDatabase() {

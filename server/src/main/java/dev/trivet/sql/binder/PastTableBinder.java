@@ -47,7 +47,9 @@ record PastTableBinder(BindContext context) {
       context
           .getResolver()
           .findRelation(item.name())
-          .ifPresent(current -> context.addReadRelation(current.id()));
+          .ifPresentOrElse(
+              current -> context.addReadRelation(current.id()),
+              () -> context.getResolver().recordPastLookup(item.name(), table));
     }
     context
         .getRelationUses()
