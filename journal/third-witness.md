@@ -26,8 +26,8 @@ awaited, so old processes that never stopped running can keep a lease for about 
 |---|---|
 | A lease of 6 s, the failure timeout | An idle worker's echo is up to 10 s old, so the first query after an idle period would ping every worker. The lease is two idle intervals and a third of the failure timeout. |
 | A timeout on the wait for a lease | It would fail statements on saturated hosts. The wait ends only when the pings end, which the failure detectors decide. |
-| A node withholds grants from a new process until its predecessor's have expired | Every restart would cost up to 12 s. The manual asks for that wait only before two coordinators are replaced. |
-| The check in `openSnapshot` | Logins, `system.nodes` and `retire_workers` would fail too, and an operator needs them to regain the lease. It runs with the check for a rollback. So an isolated old pair still accepts logins and resizes its own catalog. |
+| A node withholds grants from a new process until its predecessor's have expired | Every restart would cost up to 12 s. [Only replacements wait](bugs/bug-510-replaced-coordinator-votes.md). |
+| The check in `openSnapshot` | Logins, `system.nodes` and `retire_workers` would fail too, and an operator needs them to regain the lease. It runs with the check for a rollback. So an isolated old pair still accepts superusers' logins and resizes its own catalog. |
 | Any newer process that connects replaces the older ones permanently | An accidental duplicate would end the original. |
 | Workers with substitutes do not count | The first version. A pair that reaches exactly half of the workers could name substitutes for the rest, and so regain its lease. |
 

@@ -18,9 +18,11 @@ coordinators in order to rejoin.
 **What remained.** A node whose name server was down or out of date still admitted the old process at the configured address.
 With [the third witness](../third-witness.md), a replacement is permanent.
 
-**Open.** It is not permanent if the successor's clock shows a time before its predecessor's start, because the incarnations order the processes.
-No fix was built. `SuccessorClockTest` is an expected failure. For the rest of a lease, see
-[bug 510](bug-510-replaced-coordinator-votes.md).
+**Clocks.** That failed if the successor's clock showed a time before its predecessor's start, because the incarnations ordered the processes.
+An outdated lookup could then even end the successor permanently. Now each process asks the other coordinators, at its first contact, which
+processes they have seen with its node id. The one at the configured address replaces only those. A coordinator that runs alone has no
+vote to lose, and keeps the order of the clocks. A replacement can become permanent a heartbeat later than before.
 
 **Test.** `NodeIdentityTest.dialUsesTheResultOfItsOwnLookup` and
-`ReplacedCoordinatorTest.readmittedProcessAbstainsUntilAllOthersHaveAnswered`.
+`ReplacedCoordinatorTest`: `readmittedProcessAbstainsUntilAllOthersHaveAnswered`, `replacedProcessIsRefusedAtAnOutdatedAddress` and
+`processAtTheAddressDoesNotReplaceALaterOneWithALowerIncarnation`. The last two replace the expected failure `SuccessorClockTest`.

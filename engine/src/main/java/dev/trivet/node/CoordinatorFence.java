@@ -11,6 +11,7 @@ import dev.trivet.node.CoordinatorProcesses.Processes;
 import dev.trivet.storage.file.RecordFiles;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
  * ones are replaced. That is final, and spreads to all nodes, so an outdated name server cannot
  * reverse it. If a displaced one answers, the other was an accidental duplicate. The original is
  * then admitted again, after it has been told that it may lack votes and entries.
+ *
+ * <p>No clock orders the processes. The <em>predecessors</em> of one are those that the other
+ * coordinators had seen when it first reached them.
  */
 final class CoordinatorFence implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorFence.class);
@@ -43,7 +47,10 @@ final class CoordinatorFence implements AutoCloseable {
 
   /** To a configured address. Notifies the receiver if it is among {@code displaced}. */
   @MessageId("fence.identify_process")
-  record IdentifyProcess(Set<ProcessId> displaced) implements Request<ProcessId> {}
+  record IdentifyProcess(Set<ProcessId> displaced) implements Request<Identity> {}
+
+  /** {@code isComplete} says whether all other coordinators have named its predecessors. */
+  record Identity(ProcessId process, Set<ProcessId> predecessors, boolean isComplete) {}
 
   private final Map<Disk, DirectoryIdentity> identities = new HashMap<>();
   private final Transport transport;
@@ -55,6 +62,9 @@ final class CoordinatorFence implements AutoCloseable {
   private final CoordinatorProcesses processes = new CoordinatorProcesses();
   private final Set<String> fetchedIds = ConcurrentHashMap.newKeySet();
   private final Set<String> contestedIds = ConcurrentHashMap.newKeySet();
+
+  /** This process's predecessors, by the coordinator that has named them. */
+  private final Map<String, Set<ProcessId>> predecessorsByPeer = new ConcurrentHashMap<>();
 
   // Used only by the thread of checks.
   private Processes saved;
@@ -109,6 +119,9 @@ final class CoordinatorFence implements AutoCloseable {
   private void acceptConnection(String nodeId, long incarnation) {
     if (otherCoordinatorIds.contains(nodeId) && incarnation != 0) {
       fetchedIds.remove(nodeId);
+      if (isCoordinator) {
+        checks.trigger();
+      }
       if (processes.addCurrent(new ProcessId(nodeId, incarnation))) {
         contestedIds.add(nodeId);
         addressChecks.trigger();
@@ -116,12 +129,28 @@ final class CoordinatorFence implements AutoCloseable {
     }
   }
 
-  private ProcessId identifyProcess(IdentifyProcess request) {
+  private Identity identifyProcess(IdentifyProcess request) {
     ProcessId self = new ProcessId(transport.getNodeId(), transport.getIncarnation());
     if (request.displaced.contains(self)) {
       transport.countRefusal();
     }
-    return self;
+    if (otherCoordinatorIds.isEmpty()) {
+      // A coordinator that runs alone has no vote to lose, and only its clock to order processes.
+      Set<ProcessId> older = new HashSet<>(request.displaced);
+      older.removeIf(other -> other.incarnation() >= self.incarnation());
+      return new Identity(self, older, true);
+    }
+    boolean isComplete = predecessorsByPeer.size() == otherCoordinatorIds.size();
+    Set<ProcessId> predecessors = new HashSet<>();
+    predecessorsByPeer.values().forEach(predecessors::addAll);
+    return new Identity(self, predecessors, isComplete);
+  }
+
+  private Set<ProcessId> listPredecessors(Processes seen) {
+    Set<ProcessId> all = new HashSet<>(seen.current());
+    all.addAll(seen.displaced());
+    all.remove(new ProcessId(transport.getNodeId(), transport.getIncarnation()));
+    return CoordinatorProcesses.filterByNode(all, transport.getNodeId());
   }
 
   private void checkAddresses() {
@@ -136,13 +165,17 @@ final class CoordinatorFence implements AutoCloseable {
 
   private void checkAddress(String nodeId, Set<ProcessId> displaced) {
     try {
-      ProcessId found = transport.callAtAddress(nodeId, new IdentifyProcess(displaced), timeout);
+      Identity identity = transport.callAtAddress(nodeId, new IdentifyProcess(displaced), timeout);
+      ProcessId found = identity.process;
       if (displaced.contains(found)) {
         LOG.error(
             "two processes run with node_id {}; stop the one that is not at its configured address",
             nodeId);
       }
-      processes.confirmAddress(found, displaced.contains(found));
+      processes.confirmAddress(found, displaced.contains(found), identity.predecessors);
+      if (!identity.isComplete) {
+        contestedIds.add(nodeId);
+      }
       disconnectRefused();
       checks.trigger();
     } catch (TrivetException e) {
@@ -187,6 +220,7 @@ final class CoordinatorFence implements AutoCloseable {
             .thenAccept(
                 reply -> {
                   fetchedIds.add(nodeId);
+                  predecessorsByPeer.putIfAbsent(nodeId, listPredecessors(reply));
                   addReplaced(reply.replaced());
                 });
   }

@@ -68,16 +68,16 @@ final class CoordinatorProcesses {
    * Records that {@code process} has answered at its node's configured address.
    *
    * @param isNotified whether it knows that it was displaced, without which it stays refused
+   * @param predecessors the processes that it knows to be older than itself
    */
-  synchronized void confirmAddress(ProcessId process, boolean isNotified) {
+  synchronized void confirmAddress(
+      ProcessId process, boolean isNotified, Set<ProcessId> predecessors) {
     if (isNotified) {
       displaced.remove(process);
     }
     if (!isRefused(process)) {
       var _ = addCurrent(process);
-      Set<ProcessId> predecessors = listDisplaced(process.nodeId);
       // An outdated lookup finds an older process, which must not end its successor permanently.
-      predecessors.removeIf(other -> other.incarnation > process.incarnation);
       addReplaced(predecessors);
     }
   }
@@ -93,7 +93,7 @@ final class CoordinatorProcesses {
         .forEach(replaced::remove);
   }
 
-  private static Set<ProcessId> filterByNode(Set<ProcessId> processes, String nodeId) {
+  static Set<ProcessId> filterByNode(Set<ProcessId> processes, String nodeId) {
     return processes.stream()
         .filter(process -> process.nodeId.equals(nodeId))
         .collect(Collectors.toCollection(HashSet::new));

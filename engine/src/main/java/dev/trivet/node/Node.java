@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** The disks, transport and service lifetimes that workers and coordinators have in common. */
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-  private static final String LOCK_FILE_NAME = "lock";
+  public static final String LOCK_FILE_NAME = "lock";
   private static final int PROBE_TICKS_PER_FAILURE_TIMEOUT = 6;
   private static final int LANES_PER_EVENT_LOOP = 4;
 

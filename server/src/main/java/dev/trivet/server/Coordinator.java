@@ -85,7 +85,8 @@ public final class Coordinator implements AutoCloseable {
                 config.getCoordinatorIds(),
                 config.timing(),
                 () -> catalog.getLocalState().placement(),
-                System::nanoTime));
+                System::nanoTime,
+                node.getClock()::getEpochMillis));
     catalog.setLeaseChecks(lease::createSnapshotCheck);
     node.addService(new LeaderIsolationMonitor(node, catalog, membership));
     node.addService(new LeaderLinkMonitor(node, catalog, membership));

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,12 +49,22 @@ final class Authenticator {
    * many, and {@code CANNOT_CONNECT_NOW} without a quorum: the local copy may lack a revocation.
    */
   User authenticateUser(HttpExchange exchange) {
+    return authenticateUser(exchange, CatalogSnapshot::checkLogin);
+  }
+
+  /** Like {@link #authenticateUser(HttpExchange)}, but needs only a quorum, and no lease. */
+  User authenticateScraper(HttpExchange exchange) {
+    return authenticateUser(exchange, (_, _) -> {});
+  }
+
+  private User authenticateUser(HttpExchange exchange, BiConsumer<CatalogSnapshot, User> check) {
     Credentials credentials = readCredentials(exchange);
     throttle.checkLimit(credentials.address(), credentials.userName());
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       User user = verifyPassword(credentials, snapshot.findUser(credentials.userName()));
       AccessControl.ofUser(snapshot.getState(), user).checkConnect();
       confirmedUsers.put(user.name(), user);
+      check.accept(snapshot, user);
       return user;
     }
   }

@@ -114,7 +114,7 @@ final class Router implements HttpHandler {
   private Response scrapeMetrics(HttpExchange exchange) {
     try {
       Futures.await(
-          Futures.supplyAsync(() -> authenticator.authenticateUser(exchange)),
+          Futures.supplyAsync(() -> authenticator.authenticateScraper(exchange)),
           SCRAPE_QUORUM_TIMEOUT);
     } catch (TrivetException error) {
       boolean lacksQuorum =
@@ -209,9 +209,10 @@ final class Router implements HttpHandler {
     }
   }
 
-  /** Returns whether a new session could run a query now, which takes a quorum. */
+  /** Returns whether a new session could run a query now, which takes a quorum and a lease. */
   private boolean isReady() {
     try (CatalogSnapshot snapshot = sessions.getServices().catalog().openSnapshot()) {
+      snapshot.checkNotBehind();
       sessions.getServices().catalog().getClock().checkLocalClock();
       return snapshot.getState().placement() != null && !sessions.isDraining();
     } catch (TrivetException _) {

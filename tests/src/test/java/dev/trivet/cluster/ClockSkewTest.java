@@ -3,7 +3,6 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.trivet.io.Clock;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -20,35 +19,6 @@ class ClockSkewTest extends LoadFixture {
       "SELECT id FROM sales FOR SYSTEM_TIME AS OF now() ORDER BY 1";
 
   private final Map<String, Duration> skews = new ConcurrentHashMap<>();
-
-  private final class SkewedClock implements Clock {
-    private final String nodeId;
-
-    SkewedClock(String nodeId) {
-      this.nodeId = nodeId;
-    }
-
-    @Override
-    public long getNanoTime() {
-      return System.nanoTime();
-    }
-
-    @Override
-    public long getEpochMillis() {
-      return getEpochMicros() / 1000;
-    }
-
-    @Override
-    public long getEpochMicros() {
-      return Clock.getSystemClock().getEpochMicros()
-          + 1000 * skews.getOrDefault(nodeId, Duration.ZERO).toMillis();
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      Clock.getSystemClock().schedule(delayNanos, task);
-    }
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -111,7 +81,7 @@ class ClockSkewTest extends LoadFixture {
   private void startClusterWithTables(int coordinatorCount) throws SQLException {
     startCluster(InProcessOptions.ofWorkers(2).withCoordinatorCount(coordinatorCount));
     for (String nodeId : cluster.getCoordinatorIds()) {
-      cluster.setClock(nodeId, new SkewedClock(nodeId));
+      cluster.setClock(nodeId, new SkewedClock(() -> skews.getOrDefault(nodeId, Duration.ZERO)));
       cluster.killNode(nodeId);
     }
     cluster.getCoordinatorIds().forEach(cluster::startNode);

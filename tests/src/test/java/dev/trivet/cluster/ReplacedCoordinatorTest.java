@@ -22,11 +22,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplacedCoordinatorTest extends LoadFixture {
   private static final List<String> OLD_IDS = List.of(COORDINATOR, "coordinator-1");
@@ -97,6 +98,33 @@ class ReplacedCoordinatorTest extends LoadFixture {
     createTable(COORDINATOR, "t");
   }
 
+  /** The other process stands for a successor whose clock is behind, and an outdated lookup. */
+  @Test
+  void processAtTheAddressDoesNotReplaceALaterOneWithALowerIncarnation() {
+    startCluster(3, 1);
+    Transport original = cluster.getNode(COORDINATOR).getTransport();
+    Transport peer = cluster.getNode("worker-0").getTransport();
+    ProcessId originalId = waitUntilRecorded(peer.getNodeId());
+    ProcessId laterId = new ProcessId(COORDINATOR, originalId.incarnation - 1);
+    try (Transport later = openDialer(peer.getNodeId(), laterId.incarnation)) {
+      InProcessCluster.waitUntil(
+          "the original knows that it was displaced",
+          () -> {
+            peer.disconnect(COORDINATOR, "it hangs");
+            Futures.await(later.call(peer.getNodeId(), new Ping()).exceptionally(_ -> false));
+            return original.getRefusalCount() > 0;
+          });
+    }
+
+    InProcessCluster.waitUntil(
+        "the later process is refused",
+        () -> {
+          Processes processes = readProcesses(peer.getNodeId());
+          return processes.displaced.contains(laterId) || processes.replaced.contains(laterId);
+        });
+    assertThat(readProcesses(peer.getNodeId()).replaced).doesNotContain(laterId);
+  }
+
   /** No process answers at the configured address, so nothing decides between the two. */
   @Test
   void displacedProcessIsRefusedAtOnceAndAfterARestart() {
@@ -117,13 +145,14 @@ class ReplacedCoordinatorTest extends LoadFixture {
 
   /** The node's name server still returns the old machine, so only other nodes can inform it. */
   @ParameterizedTest
-  @ValueSource(strings = {"coordinator-1", "worker-0"})
-  void replacedProcessIsRefusedAtAnOutdatedAddress(String nodeId) {
+  @CsvSource({"coordinator-1, 0", "worker-0, 0", "coordinator-1, -1", "worker-0, -1"})
+  void replacedProcessIsRefusedAtAnOutdatedAddress(String nodeId, int successorSkewHours) {
     startCluster(3, 1);
     ProcessId replaced = waitUntilRecorded(nodeId);
     Transport peer = cluster.getNode(nodeId).getTransport();
     peer.setAddress(COORDINATOR, peer.getAddress());
     cluster.killNode(COORDINATOR);
+    cluster.setClock(COORDINATOR, new SkewedClock(() -> Duration.ofHours(successorSkewHours)));
     cluster.startNode(COORDINATOR);
     InProcessCluster.waitUntil(
         "the replacement is recorded", () -> readProcesses(nodeId).replaced.contains(replaced));

@@ -1,44 +1,90 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.knownbugs.ExpectedFailure;
-import java.nio.file.Path;
+import dev.trivet.node.NodeConfig.Timing;
+import dev.trivet.pgwire.SqlClient;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Two coordinators are replaced while they run, and reach no other node. */
 class ReplacedPairTest extends LoadFixture {
+  private static final List<String> SURVIVOR_IDS = List.of("coordinator-2", "worker-0");
+  private static final InProcessOptions OPTIONS =
+      InProcessOptions.ofWorkers(1)
+          .withCoordinatorCount(3)
+          .withTiming(InProcessOptions.QUICK_FAILURES);
+
+  /** A lease of 7 s outlasts the start of a cluster. */
+  private static final Timing LONG_LEASE =
+      new Timing(
+          Duration.ofMillis(500),
+          Duration.ofSeconds(6),
+          Duration.ofMillis(50),
+          Timing.DEFAULT.replacementDelay(),
+          Timing.DEFAULT.leaseTimeout());
+
+  @Test
+  void successorsCommitOnlyAfterTheLeaseOfTheOldPair() throws Exception {
+    InProcessOptions options = OPTIONS.withTiming(LONG_LEASE);
+    cluster = InProcessCluster.start(directory, options);
+    executeSql(cluster, "CREATE VIEW answer AS SELECT 'old'");
+    copySurvivors();
+    SURVIVOR_IDS.forEach(cluster::startNode);
+    cluster.waitUntilReady();
+    try (SqlClient client = new SqlClient(cluster.connect(COORDINATOR))) {
+      client.assertRows("TABLE answer", "old");
+      // The pair's connections stay open, as if the partition hid the move of the other nodes.
+      cluster.partitionNodes(Set.of(COORDINATOR, "coordinator-1"));
+      try (InProcessCluster successors = startSuccessors(options)) {
+        executeSql(successors, "CREATE OR REPLACE VIEW answer AS SELECT 'new'");
+
+        client.assertError("TABLE answer", "57P03");
+      }
+    }
+  }
+
   @Test
   void oldPairRefusesADroppedUser() throws Exception {
-    InProcessOptions options =
-        InProcessOptions.ofWorkers(1)
-            .withCoordinatorCount(3)
-            .withTiming(InProcessOptions.QUICK_FAILURES);
-    startCluster(options);
+    startCluster(OPTIONS);
     executeSql(cluster, "CREATE USER analyst PASSWORD 'secret-password'");
-    openSnapshot("coordinator-2").close();
-    Path newDirectory = directory.resolve("new");
-    for (String nodeId : List.of("coordinator-2", "worker-0")) {
-      cluster.killNode(nodeId);
-      copyDirectory(directory.resolve(nodeId), newDirectory.resolve(nodeId));
+    executeSql(cluster, "CREATE USER operator SUPERUSER PASSWORD 'secret-password'");
+    copySurvivors();
+    try (InProcessCluster successors = startSuccessors(OPTIONS)) {
+      executeSql(successors, "DROP USER analyst, operator");
     }
-    try (InProcessCluster successors = InProcessCluster.start(newDirectory, options)) {
-      executeSql(successors, "DROP USER analyst");
-    }
-
     openSnapshot(COORDINATOR).close();
-    String url = splitUrl(cluster)[0];
-    Throwable error =
-        catchThrowable(
-            () -> DriverManager.getConnection(url, "analyst", "secret-password").close());
 
+    assertThatThrownBy(() -> openAndCloseSession("analyst")).hasMessageContaining("no lease");
+    Throwable error = catchThrowable(() -> openAndCloseSession("operator"));
     ExpectedFailure.assertBugShows(510, "not to be null", () -> assertThat(error).isNotNull());
+  }
+
+  /** Stops the survivors, and copies them to a cluster whose other coordinators are empty. */
+  private void copySurvivors() throws IOException {
+    openSnapshot(SURVIVOR_IDS.getFirst()).close();
+    for (String nodeId : SURVIVOR_IDS) {
+      cluster.killNode(nodeId);
+      copyDirectory(directory.resolve(nodeId), directory.resolve("new").resolve(nodeId));
+    }
+  }
+
+  private InProcessCluster startSuccessors(InProcessOptions options) {
+    return InProcessCluster.start(directory.resolve("new"), options);
+  }
+
+  private void openAndCloseSession(String userName) throws SQLException {
+    SqlClient.connectAs(cluster, 0, userName, "secret-password").close();
   }
 
   /** Returns the address and the credentials. */

@@ -1,6 +1,7 @@
 package dev.trivet.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
@@ -15,6 +16,34 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("external")
 class WebQuorumTest {
+  @Test
+  void coordinatorWithoutALeaseIsNotReady(@TempDir Path directory) throws SQLException {
+    InProcessOptions options =
+        InProcessOptions.ofWorkers(1)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES);
+    try (InProcessCluster cluster = InProcessCluster.start(directory, options);
+        SqlClient client = new SqlClient(cluster.connect("coordinator-0"))) {
+      WebClient web = new WebClient(cluster, "coordinator-0");
+      client.execute("CREATE USER scraper PASSWORD 'secret'");
+      cluster.killNode("coordinator-2");
+      cluster.killNode("worker-0");
+      InProcessCluster.waitUntil(
+          "the lease has ended",
+          () ->
+              String.valueOf(catchThrowable(() -> client.execute("DROP TABLE IF EXISTS t")))
+                  .contains("has no lease"));
+
+      assertThat(web.getStatusCode("/ready", "scraper:secret")).isEqualTo(503);
+      assertThat(web.getStatusCode("/api/queries", "scraper:secret")).isEqualTo(503);
+      assertThat(web.getStatusCode("/metrics", "scraper:secret")).isEqualTo(200);
+
+      cluster.startNode("worker-0");
+      InProcessCluster.waitUntil(
+          "it is ready", () -> web.getStatusCode("/ready", "scraper:secret") == 200);
+    }
+  }
+
   @Test
   void coordinatorThatMissedARevocationAdmitsOnlyItsScraper(@TempDir Path directory)
       throws SQLException {

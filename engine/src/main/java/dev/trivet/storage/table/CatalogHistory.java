@@ -89,6 +89,13 @@ public record CatalogHistory(long clusterId, Map<Long, Long> lastVersions) {
     return lastVersions.values().stream().reduce(0L, Math::max);
   }
 
+  /** Returns the start offsets of all processes that may have served this history. */
+  public List<Long> listStarts() {
+    return lastVersions.keySet().stream()
+        .filter(offset -> offset >= toStartOffset(MIN_ID_OFFSET) && offset < CONFIRMATION_BIT)
+        .toList();
+  }
+
   /** Returns the start offsets of the processes that were confirmed. */
   public List<Long> listConfirmedStarts() {
     return lastVersions.keySet().stream()

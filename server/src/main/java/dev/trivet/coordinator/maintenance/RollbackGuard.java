@@ -6,22 +6,29 @@ import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.maintenance.RestoreDetector.WorkerVerdict;
+import dev.trivet.coordinator.membership.CoordinatorLease;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.CommitRecorder;
+import dev.trivet.io.Clock;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.Node;
+import dev.trivet.node.NodeConfig;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.StorageMessages.RecordHistory;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a coordinator from using a catalog that lacks acknowledged commits, as one may whenever two
@@ -29,20 +36,35 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>A process is <em>verified</em> once its copy is known to be complete. It stays so while it
  * runs, and a quorum of verified processes confirms only complete catalogs. Without such a quorum
- * {@link RestoreDetector} decides from the workers' inventories.
+ * {@link RestoreDetector} decides from the workers' inventories, and the processes may be the
+ * successors of a quorum that still runs. They then wait until its {@link CoordinatorLease} is
+ * over.
  */
 public final class RollbackGuard implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RollbackGuard.class);
+
   /** To a coordinator. */
   @MessageId("maintenance.get_verification")
   record GetVerification() implements Request<Verification> {}
 
-  record Verification(long incarnation, boolean verified, CatalogHistory history) {}
+  /** {@code mayHavePredecessor} says whether an earlier process of the node id may hold a lease. */
+  record Verification(
+      long incarnation,
+      boolean verified,
+      CatalogHistory history,
+      long startOffset,
+      boolean mayHavePredecessor) {}
 
   private final Node node;
   private final Transport transport;
   private final RaftCatalog catalog;
   private final Membership membership;
   private final Set<Long> verifiedIncarnations = ConcurrentHashMap.newKeySet();
+  private final PredecessorRecord predecessor;
+
+  /** By incarnation, when the workers were first found to have connected to that process. */
+  private final Map<Long, Long> connectionNanos = new ConcurrentHashMap<>();
+
   private final PeriodicTask checks;
   private volatile boolean hasChecked;
   private volatile boolean needsConfirmation;
@@ -53,6 +75,7 @@ public final class RollbackGuard implements AutoCloseable {
     this.catalog = catalog;
     this.membership = membership;
     transport = node.getTransport();
+    predecessor = new PredecessorRecord(node.getDisks().getFirst());
     checks =
         new PeriodicTask(
             "rollback-guard",
@@ -62,7 +85,11 @@ public final class RollbackGuard implements AutoCloseable {
         GetVerification.class,
         _ ->
             new Verification(
-                transport.getIncarnation(), isVerified(), catalog.getLocalState().history()));
+                transport.getIncarnation(),
+                isVerified(),
+                catalog.getLocalState().history(),
+                CatalogHistory.toStartOffset(catalog.getIdOffset()),
+                !isVerified() && !predecessor.hasPredecessorStopped()));
     catalog.setRollbackCheck(this::checkQuorum);
     checks.start();
   }
@@ -89,13 +116,19 @@ public final class RollbackGuard implements AutoCloseable {
         hasChecked = true;
       }
     }
+    if (isVerified()) {
+      predecessor.saveRecord();
+    }
   }
 
   /** Throws unless the catalog that the processes {@code incarnations} confirmed is complete. */
   private void checkQuorum(Set<Long> incarnations) {
     if (!isVerified() || !verifiedIncarnations.containsAll(incarnations)) {
-      if (!hasVerifiedQuorum()) {
+      Collection<Verification> peers =
+          CoordinatorCalls.collectResponses(node, new GetVerification());
+      if (!hasVerifiedQuorum(peers)) {
         checkWorkers();
+        awaitEarlierLeases(peers);
         if (!isVerified() || catalog.getLocalState().history().hasUncomparedRetirement()) {
           needsConfirmation = true;
         }
@@ -133,8 +166,43 @@ public final class RollbackGuard implements AutoCloseable {
     }
   }
 
-  private boolean hasVerifiedQuorum() {
-    Collection<Verification> peers = CoordinatorCalls.collectResponses(node, new GetVerification());
+  /**
+   * Waits if a quorum of earlier processes may still run. The nodes that have connected to their
+   * successors grant them nothing more, but a partition can hide that from them.
+   */
+  private void awaitEarlierLeases(Collection<Verification> peers) {
+    int coordinatorCount = node.getConfig().getCoordinatorIds().size();
+    long earlierCount =
+        coordinatorCount - peers.stream().filter(peer -> !peer.mayHavePredecessor).count();
+    boolean isNewCluster =
+        peers.stream()
+            .map(Verification::startOffset)
+            .toList()
+            .containsAll(catalog.getLocalState().history().listStarts());
+    if (coordinatorCount == 1 || 2 * earlierCount <= coordinatorCount || isNewCluster) {
+      return;
+    }
+    Clock clock = node.getClock();
+    long nowNanos = clock.getNanoTime();
+    long elapsedNanos =
+        peers.stream()
+            .mapToLong(
+                peer -> nowNanos - connectionNanos.computeIfAbsent(peer.incarnation, _ -> nowNanos))
+            .min()
+            .orElse(0);
+    NodeConfig.Timing timing = node.getConfig().timing();
+    // The extra interval covers the difference between the rates of two clocks.
+    Duration remaining =
+        CoordinatorLease.getDuration(timing)
+            .plus(timing.heartbeatInterval())
+            .minusNanos(elapsedNanos);
+    if (remaining.isPositive()) {
+      LOG.info("waiting {} ms for the leases of earlier coordinators", remaining.toMillis());
+      clock.sleep(remaining);
+    }
+  }
+
+  private boolean hasVerifiedQuorum(Collection<Verification> peers) {
     try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
       List<Long> incarnations =
           peers.stream()

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nodes keep no connection with a replaced process, so any round trip is a grant. It counts from
  * the start of the round trip, on this process's clock, and ends with the connection. Workers grant
- * by their heartbeats, and coordinators by answering pings.
+ * by their heartbeats, and coordinators by answering pings. All grants end when the time of day
+ * jumps ahead, because the monotonic clock stops while a machine is suspended.
  */
 public final class CoordinatorLease implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -44,13 +46,21 @@ public final class CoordinatorLease implements AutoCloseable {
   private final List<String> peerIds;
   private final Supplier<@Nullable Placement> placements;
   private final LongSupplier getNanoTime;
+  private final LongSupplier getEpochMillis;
   private final long durationNanos;
+  private final long maxJumpNanos;
   private final PeriodicTask renewals;
   private final Map<String, CompletableFuture<Boolean>> pendingPings = new ConcurrentHashMap<>();
   private final Map<String, Long> grantStartNanos = new HashMap<>();
 
   /** Caches the result of {@link #computeQuorumValue}, which visits every worker. */
   private long expiryNanos;
+
+  /** The time of day minus the monotonic time, at the last reading. */
+  private long epochOffsetNanos;
+
+  /** A round trip that began earlier may span a suspension. */
+  private long resumeNanos;
 
   /** Starts collecting grants. {@code placements} returns null while a new cluster has none. */
   public CoordinatorLease(
@@ -59,22 +69,33 @@ public final class CoordinatorLease implements AutoCloseable {
       List<String> coordinatorIds,
       NodeConfig.Timing timing,
       Supplier<@Nullable Placement> placements,
-      LongSupplier getNanoTime) {
+      LongSupplier getNanoTime,
+      LongSupplier getEpochMillis) {
     this.transport = transport;
     this.membership = membership;
     this.placements = placements;
     this.getNanoTime = getNanoTime;
     peerIds = coordinatorIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
-    // An idle worker's echo is two idle intervals old when the next one arrives.
-    durationNanos =
-        2 * Heartbeat.IDLE_INTERVAL_COUNT * timing.heartbeatInterval().toNanos()
-            + timing.failureTimeout().toNanos() / 3;
+    this.getEpochMillis = getEpochMillis;
+    durationNanos = getDuration(timing).toNanos();
+    maxJumpNanos = timing.heartbeatInterval().toNanos() / 2;
     expiryNanos = getNanoTime.getAsLong();
+    resumeNanos = expiryNanos - durationNanos;
+    epochOffsetNanos = TimeUnit.MILLISECONDS.toNanos(getEpochMillis.getAsLong()) - expiryNanos;
     renewals =
         new PeriodicTask("coordinator-lease", timing.heartbeatInterval(), this::pingCoordinators);
     membership.setEchoListener(this::addGrant);
     transport.addDisconnectListener((nodeId, _) -> removeGrant(nodeId));
     renewals.start();
+  }
+
+  /** Returns how long a grant lasts. */
+  public static Duration getDuration(NodeConfig.Timing timing) {
+    // An idle worker's echo is two idle intervals old when the next one arrives.
+    return timing
+        .heartbeatInterval()
+        .multipliedBy(2L * Heartbeat.IDLE_INTERVAL_COUNT)
+        .plus(timing.failureTimeout().dividedBy(3));
   }
 
   /**
@@ -160,7 +181,23 @@ public final class CoordinatorLease implements AutoCloseable {
   }
 
   private synchronized void addGrant(String nodeId, long startNanos) {
-    grantStartNanos.merge(nodeId, startNanos, (old, added) -> added - old > 0 ? added : old);
+    var _ = readClocks();
+    if (startNanos - resumeNanos >= 0) {
+      grantStartNanos.merge(nodeId, startNanos, (old, added) -> added - old > 0 ? added : old);
+    }
+  }
+
+  /** Returns the monotonic time. Ends all grants if the machine may have been suspended. */
+  private synchronized long readClocks() {
+    long nowNanos = getNanoTime.getAsLong();
+    long offsetNanos = TimeUnit.MILLISECONDS.toNanos(getEpochMillis.getAsLong()) - nowNanos;
+    if (offsetNanos - epochOffsetNanos > maxJumpNanos) {
+      grantStartNanos.clear();
+      expiryNanos = nowNanos;
+      resumeNanos = nowNanos;
+    }
+    epochOffsetNanos = offsetNanos;
+    return nowNanos;
   }
 
   private synchronized void removeGrant(String nodeId) {
@@ -172,13 +209,14 @@ public final class CoordinatorLease implements AutoCloseable {
   /** Does not wait for grants. */
   public boolean isHeld() {
     synchronized (this) {
-      if (peerIds.isEmpty() || expiryNanos - getNanoTime.getAsLong() > 0) {
+      long nowNanos = readClocks();
+      if (peerIds.isEmpty() || expiryNanos - nowNanos > 0) {
         return true;
       }
     }
     Placement placement = placements.get();
     synchronized (this) {
-      long nowNanos = getNanoTime.getAsLong();
+      long nowNanos = readClocks();
       long oldestStartNanos = nowNanos - durationNanos;
       long remainingNanos =
           computeQuorumValue(

@@ -45,10 +45,29 @@ class CoordinatorLeaseTest {
   private final Transport transport = new Transport(TransportConfig.forLoopback("a", "secret"));
 
   private final AtomicLong nowNanos = new AtomicLong();
+  private final AtomicLong suspendedNanos = new AtomicLong();
   private final HeartbeatMonitor monitor =
       new HeartbeatMonitor(transport, MONITOR_TIMING, 1, () -> {}, nowNanos::get);
   private final Map<String, HeartbeatReply> lastReplies = new HashMap<>();
   private long sequence;
+
+  @Test
+  void suspensionEndsTheLease() {
+    try (CoordinatorLease lease = openLease(3)) {
+      sendHeartbeats(3);
+      sendHeartbeats(3);
+      assertThat(lease.isHeld()).isTrue();
+
+      advanceSeconds(1);
+      suspendedNanos.addAndGet(Duration.ofMinutes(1).toNanos());
+      assertThat(lease.isHeld()).isFalse();
+      sendHeartbeats(3);
+      assertThat(lease.isHeld()).as("after an echo from before the suspension").isFalse();
+
+      sendHeartbeats(3);
+      assertThat(lease.isHeld()).isTrue();
+    }
+  }
 
   @Test
   void idleHeartbeatsOfMostWorkersKeepTheLease() {
@@ -187,7 +206,13 @@ class CoordinatorLeaseTest {
 
   private CoordinatorLease openLease(Placement placement) {
     return new CoordinatorLease(
-        transport, monitor, List.of("a", "b", "c"), TIMING, () -> placement, nowNanos::get);
+        transport,
+        monitor,
+        List.of("a", "b", "c"),
+        TIMING,
+        () -> placement,
+        nowNanos::get,
+        () -> (nowNanos.get() + suspendedNanos.get()) / 1_000_000);
   }
 
   private void sendHeartbeats(int workerCount) {
