@@ -29,6 +29,8 @@ a running node, also on one file system and on coordinators.
 
 ## Where no evidence exists
 
+Both cases need a mount point that `/etc/fstab` does not name.
+
 | Case | Why |
 |---|---|
 | A worker that is no member first starts before its disk is mounted | Nothing has seen the disk, so the state equals that of a worker that is meant to use the parent file system. Requiring `format` would break every released installation procedure, and `format` can precede the mount too. |

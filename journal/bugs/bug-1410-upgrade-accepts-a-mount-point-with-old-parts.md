@@ -28,7 +28,11 @@ only until the leader released them, which it did once the worker lacked no sect
 **Cost.** A worker that lacks a section at the upgrade serves nothing until the mount or `trivet format --keep-data`; before, it used
 its other disks. `LegacyDirectoryTest.equalLoadsBesideAnUnexplainedOneKeepTheirFiles` has such a worker, and now declares its directory.
 
-**Limit.** One case has [no evidence](../disk-identity.md#where-no-evidence-exists). A directory that is too full to store `missing-sections` is refused only while the
+**Without a missing section.** A new worker, or one whose absent disk has no section, passed that check. The machine's fstab is evidence that the files lack:
+`ConfiguredMounts` refuses a first id while the directory's entry there is not mounted (`UpgradeDiskEvidenceTest.loadAvoidsAMountPointThatFstabNames`).
+A stale entry then costs one `trivet format --keep-data`.
+
+**Limit.** A disk that is mounted by hand, by a mount unit or into a container has no such entry, and so leaves [no evidence](../disk-identity.md#where-no-evidence-exists). A directory that is too full to store `missing-sections` is refused only while the
 catalog assigns those sections to the worker.
 
 **Test.** `UpgradeMountTest`. Its cases for the three grounds failed before the fix. The case without evidence is open:

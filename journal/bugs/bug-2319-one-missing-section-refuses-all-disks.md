@@ -7,6 +7,13 @@
 
 **Cause.** `FirstIdCheck` cannot tell a lost file from an absent disk, nor which directory is the mount point, so it refuses all of them.
 
-**Status.** No fix was built. The rules that chose among the directories hid acknowledged rows, which is worse.
+**No safe rule exists.** Take the files of a healthy worker that has lost one section, S. Another worker ran below a mount point until it had the same files,
+and repaired S while its disk was mounted. With that disk absent, both have the same directories and the same catalog. Accepting the first accepts the second, whose next
+mount hides acknowledged rows. Three rules were built and failed in that way. Two more kinds of evidence were examined, and not built:
+
+| Evidence that the disk is present | Why it proves nothing |
+|---|---|
+| The directory is on a mounted entry of fstab | The data disk can be a further mount below it, without an entry. |
+| It is below the mount that 4b242d6e recorded | A container's bind mount has the same mount point when the host's disk is absent (bug 750). |
 
 **Test.** `UpgradeDiskEvidenceTest.workerThatLostItsFilesKeepsItsDisks` is an expected failure.

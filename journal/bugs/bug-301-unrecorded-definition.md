@@ -25,5 +25,11 @@ disks lost it unnoticed. This entry claimed that only refusing DDL without two w
 third coordinator: see [the third witness](../third-witness.md).
 
 **Open with a single coordinator.** DDL that it acknowledged while no worker ran has one copy. After a rollback of that disk, every file is
-as if the DDL had never been sent, so no check can notice. Refusing such DDL would only move the limit: it would block `DROP TABLE` on full disks.
+as if the DDL had never been sent, so no check can notice.
+
+*Proof.* In run A, the workers stop, the coordinator's disk is copied, DDL is acknowledged, and the coordinator restarts on the copy. In run B, it crashes at the moment of
+the copy and restarts. No worker got a message in between, so all disks are equal, and so is all that follows. B is one ordinary crash, after which SQL must work; so it works in A.
+No earlier mark helps, because B has it too. The only other choice is not to acknowledge: 08007 for all DDL of a single coordinator while no worker can store a record. That was not
+built. It would fail `CREATE USER` before the workers start and `DROP TABLE` on full disks, and save no definition, whose only copy the operator has replaced.
+
 `CoordinatorRollbackTest.singleCoordinatorNoticesALostDefinitionThatNoWorkerRecorded` is the expected failure.

@@ -8,6 +8,7 @@ import dev.trivet.storage.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -103,6 +104,18 @@ record DirectoryState(
       return OptionalLong.of(diskId);
     }
     return needsFirstId(known) ? OptionalLong.of(DiskIdFile.createId(0)) : OptionalLong.empty();
+  }
+
+  /**
+   * Returns the id of the other disk that is recorded for this directory, unless that lies below
+   * this one's mount point, where it must not be accepted again.
+   */
+  Optional<Long> findDisplacedId(KnownDisks known) {
+    return known
+        .findRecord(observed.directory())
+        .filter(recorded -> recorded.diskId() != observed.diskId())
+        .filter(recorded -> !outerFileSystemIds.contains(recorded.fileSystemId()))
+        .map(DiskRecord::diskId);
   }
 
   private static long createSupersedingId(KnownDisks known) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -250,7 +251,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     checkFirstIds(states, known, next.refusals);
     states.keySet().removeIf(disk -> next.refusals.containsKey(disk.getRoot()));
     states.forEach((disk, state) -> addVerdict(disk, state, known, nowMillis, next));
-    List<DiskRecord> records = listRecords(next, known);
+    List<DiskRecord> records = listRecords(next, keepDisplacedIds(states, next, known));
     if (known.isInitialized() && !records.equals(reply.known.records())) {
       putRecords(reply, records);
     }
@@ -401,6 +402,37 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     next.accepted.put(
         disk.getRoot(),
         new DiskRecord(observed.directory(), diskId, observed.fileSystemId(), confirmedMillis));
+  }
+
+  /**
+   * A disk that moves to another directory replaces the record of an absent one. The directory that
+   * it has left then records the absent disk's id, so that this is recognized wherever it returns.
+   */
+  private static KnownDisks keepDisplacedIds(
+      Map<Disk, DirectoryState> states, Verdicts next, KnownDisks known) {
+    Map<Long, DirectoryState> acceptedById = new HashMap<>();
+    states.forEach(
+        (disk, state) -> {
+          if (next.accepted.containsKey(disk.getRoot())) {
+            acceptedById.put(state.observed().diskId(), state);
+          }
+        });
+    Iterator<Long> displacedIds =
+        known.records().stream()
+            .map(record -> acceptedById.get(record.diskId()))
+            .filter(Objects::nonNull)
+            .flatMap(state -> state.findDisplacedId(known).stream())
+            .filter(diskId -> !acceptedById.containsKey(diskId))
+            .iterator();
+    List<DiskRecord> records = new ArrayList<>();
+    for (DiskRecord record : known.records()) {
+      boolean isVacated =
+          acceptedById.containsKey(record.diskId())
+              && !next.accepted.containsKey(Path.of(record.directory()));
+      records.add(
+          isVacated && displacedIds.hasNext() ? record.withDiskId(displacedIds.next()) : record);
+    }
+    return known.withRecords(records);
   }
 
   /** A configured directory that is refused, or that could not be opened, keeps its record. */

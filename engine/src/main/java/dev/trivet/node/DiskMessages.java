@@ -30,15 +30,16 @@ public final class DiskMessages {
       Map<Long, BucketSet> assignedSections) {
     /** Omits confirmations after {@code nowMillis}, which would disable {@code trivet format}. */
     KnownDisks omitFutureConfirmations(long nowMillis) {
-      return new KnownDisks(
+      return withRecords(
           records.stream()
               .map(
                   record ->
                       record.confirmedMillis() > nowMillis ? record.withConfirmation(0) : record)
-              .toList(),
-          isInitialized,
-          isNewWorker,
-          assignedSections);
+              .toList());
+    }
+
+    KnownDisks withRecords(List<DiskRecord> newRecords) {
+      return new KnownDisks(newRecords, isInitialized, isNewWorker, assignedSections);
     }
 
     Optional<DiskRecord> findRecord(String directory) {

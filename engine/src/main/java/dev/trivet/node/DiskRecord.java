@@ -19,6 +19,10 @@ public record DiskRecord(String directory, long diskId, String fileSystemId, lon
     return new DiskRecord(directory, diskId, fileSystemId, millis);
   }
 
+  DiskRecord withDiskId(long newId) {
+    return new DiskRecord(directory, newId, fileSystemId, confirmedMillis);
+  }
+
   /** Returns the lowest generation of an id that supersedes this record. */
   long computeNextGeneration() {
     return Math.max(DiskIdFile.getGeneration(diskId) + 1, confirmedMillis);

@@ -77,7 +77,12 @@ final class FirstIdCheck {
       RecordFiles.tryWriteCopies(List.of(disk), MISSING_SECTIONS_FILE_NAME, missingSections);
     }
     return missingSections.bucketsByLoad.isEmpty()
-        ? findAbsentMountPoint(disk, state).map(path -> "its disk was mounted at " + path)
+        ? findAbsentMountPoint(disk, state)
+            .map(path -> "its disk was mounted at " + path)
+            .or(
+                () ->
+                    ConfiguredMounts.findAbsentMount(resolveRealPath(disk))
+                        .map(path -> "fstab has a disk for %s that is not mounted".formatted(path)))
         : Optional.of("the worker lacks sections that may be on an absent disk");
   }
 

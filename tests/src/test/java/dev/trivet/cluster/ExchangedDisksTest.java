@@ -43,6 +43,29 @@ class ExchangedDisksTest extends MountFixture {
     }
   }
 
+  @Test
+  void disksAreAcceptedIfTheyExchangeDirectoriesOneAfterTheOther() throws Exception {
+    startWithMountedDisks(2, 2);
+    insertRows();
+    cluster.killNode("worker-0");
+    List<Path> roots = cluster.getConfig("worker-0").dataDirectories();
+    Files.move(roots.getFirst(), roots.getFirst().resolveSibling("first-disk"));
+    mountFileSystem(roots.getFirst(), "first-disk");
+    restartNode("worker-0");
+    cluster.killNode("worker-0");
+
+    mountFileSystem(roots.getFirst(), DISK);
+    mountFileSystem(roots.getLast(), PARENT);
+    restartNode("worker-0");
+    assertThat(getDiskStatus("worker-0").refusals()).hasSize(1);
+    cluster.killNode("worker-0");
+    mountFileSystem(roots.getLast(), "first-disk");
+    restartNode("worker-0");
+
+    assertThat(getDiskStatus("worker-0").refusals()).isEmpty();
+    waitForExactlyTwoCopies();
+  }
+
   private static void linkDisks(Path linkDirectory, String... diskNames) throws Exception {
     Files.createDirectory(linkDirectory);
     for (int index = 0; index < diskNames.length; index++) {

@@ -27,6 +27,37 @@ class UpgradeDiskEvidenceTest extends MountFixture {
   }
 
   @Test
+  void loadAvoidsAMountPointThatFstabNames() throws Exception {
+    startWithMountedDisks(2, 2);
+    removeDiskIds();
+    unmountDisks();
+    StringBuilder fstab = new StringBuilder("/dev/root / ext4 defaults 0 1\n");
+    for (Path mountPoint : listMountPoints()) {
+      String realPath = mountPoint.toRealPath().toString();
+      fstab.append("LABEL=data\t%s/ xfs nofail 0 2\n".formatted(realPath.replace("-", "\\055")));
+      fstab.append("# LABEL=old %s xfs nofail 0 2\n".formatted(mountPoint.getParent()));
+      fstab.append("LABEL=prefix %s xfs nofail 0 2\n".formatted(mountPoint.resolveSibling("disk")));
+    }
+    // Concurrent tests have no directory below those mount points.
+    System.setProperty(
+        "trivet.fstabFile", Files.writeString(directory.resolve("fstab"), fstab).toString());
+    try {
+      startWorkers();
+      cluster.waitUntilReady();
+      insertRows();
+
+      assertThat(listDataFiles()).isEmpty();
+      assertThat(getDiskStatus("worker-0").refusals()).singleElement().asString().contains("fstab");
+      mountFileSystems(DISK);
+      InProcessCluster.waitUntil(
+          "the disks are accepted",
+          () -> WORKER_IDS.stream().allMatch(id -> getDiskStatus(id).refusals().isEmpty()));
+    } finally {
+      System.clearProperty("trivet.fstabFile");
+    }
+  }
+
+  @Test
   void workerThatLostItsFilesKeepsItsDisks() throws Exception {
     startWithMountedDisks(2, 2);
     insertRows();

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.maintenance;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.RemovalState;
+import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.StorageMessages.Inventory;
 import dev.trivet.storage.table.StoredLoad;
 import java.util.Collection;
@@ -55,7 +56,7 @@ final class RestoreDetector {
     /**
      * Evidence: it stores unused loads and lacks a confirmed start of the coordinators. Either the
      * workers that have the start do not rule out a restore, or a load is missing. The removal
-     * versions do not show that it was only down.
+     * versions do not show that it was only down, and it is not newly emptied.
      *
      * <p>Safety: two workers stored the start before its confirmation, so a restore of all workers
      * to before it leaves none that has it. A false alarm ends when the absent workers return.
@@ -185,6 +186,9 @@ final class RestoreDetector {
    *
    * @param version its removal version; 0 on an empty disk
    * @param hasLostVersion whether its disk is not empty, and lacks a version that it has confirmed
+   * @param isNewlyEmptied whether it has no history, no removal version and no load from before
+   *     histories. A worker gets the history with the commit of each of its loads, so no backup of
+   *     committed loads is in that state.
    */
   private record Worker(
       String nodeId,
@@ -193,6 +197,7 @@ final class RestoreDetector {
       boolean hasUnknownEntry,
       boolean hasUnusedLoads,
       boolean lacksStart,
+      boolean isNewlyEmptied,
       Set<Long> knownMissingIds) {}
 
   private final CatalogState earlier;
@@ -252,6 +257,7 @@ final class RestoreDetector {
       case LOST_START ->
           worker.hasUnusedLoads
               && worker.lacksStart
+              && !worker.isNewlyEmptied
               && !hasOnlyMissedRemovals(worker)
               && (mayHaveLostStart || !getMissingLoadIds().isEmpty());
       case LOST_REMOVAL ->
@@ -366,6 +372,9 @@ final class RestoreDetector {
                   newerIds.contains(nodeId),
                   !usedIds.containsAll(loadIds),
                   !reply.history().lastVersions().keySet().containsAll(startOffsets),
+                  version == 0
+                      && reply.history().equals(CatalogHistory.EMPTY)
+                      && loadIds.stream().allMatch(id -> id >= CatalogHistory.MIN_ID_OFFSET),
                   // A backup may list the loads of the workers that were stopped before this one.
                   hasLostVersion ? Set.of() : reply.missingLoadIds());
             })

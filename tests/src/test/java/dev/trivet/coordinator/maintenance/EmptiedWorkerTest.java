@@ -1,6 +1,5 @@
 package dev.trivet.coordinator.maintenance;
 
-import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogState;
@@ -18,11 +17,25 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class EmptiedWorkerTest {
-  private static final long ABORTED_LOAD_ID = 1;
+  private static final long ABORTED_LOAD_ID = CatalogHistory.MIN_ID_OFFSET + 4;
 
   /** The worker has sealed a load that was then aborted, and has not yet received the history. */
   @Test
   void emptiedWorkerIsNotForeignWhileTwoOthersAreDown() {
+    assertThat(findForeignWorkers(ABORTED_LOAD_ID, CatalogHistory.EMPTY)).isEmpty();
+  }
+
+  @Test
+  void backupsWithoutARemovalVersionAreStillForeign() {
+    // Release 7026cb3 stored no history.
+    assertThat(findForeignWorkers(1, CatalogHistory.EMPTY)).containsExactly("emptied");
+    assertThat(
+            findForeignWorkers(
+                ABORTED_LOAD_ID, CatalogHistory.EMPTY.withEntry(CatalogHistory.NO_ID, 1)))
+        .containsExactly("emptied");
+  }
+
+  private static List<String> findForeignWorkers(long unusedLoadId, CatalogHistory history) {
     Placement placement =
         Placement.create(
             Stream.of("current", "emptied", "down-0", "down-1")
@@ -34,22 +47,16 @@ class EmptiedWorkerTest {
                 List.of(new Change.Initialize(placement, User.createAdministrator("admin", ""))))
             .applyEntry(CatalogHistory.toStartOffset(CatalogHistory.MIN_ID_OFFSET), List.of())
             .applyEntry(
-                CatalogHistory.toConfirmationOffset(CatalogHistory.MIN_ID_OFFSET), List.of());
+                CatalogHistory.toConfirmationOffset(CatalogHistory.MIN_ID_OFFSET), List.of())
+            .applyEntry(CatalogHistory.MIN_ID_OFFSET, List.of());
     ClusterInventory inventory =
         new ClusterInventory(
-            Map.of("emptied", Map.of(ABORTED_LOAD_ID, BucketSet.of(IntStream.of(0)))),
+            Map.of("emptied", Map.of(unusedLoadId, BucketSet.of(IntStream.of(0)))),
             Map.of(
                 "current", new Inventory(List.of(), List.of(), state.history(), 0),
-                "emptied", new Inventory(List.of(), List.of(), CatalogHistory.EMPTY, 0)),
+                "emptied", new Inventory(List.of(), List.of(), history, 0)),
             Map.of(),
             Map.of());
-    RestoreDetector detector = new RestoreDetector(state, inventory, state);
-
-    assertBugShows(
-        2311,
-        "LOST_START",
-        () ->
-            assertThat(detector.getWorkerCases().values())
-                .noneMatch(workerCase -> workerCase.verdict == WorkerVerdict.FOREIGN));
+    return new RestoreDetector(state, inventory, state).listWorkers(WorkerVerdict.FOREIGN);
   }
 }
