@@ -129,15 +129,21 @@ class LiveDiskFailureTest extends MountFixture {
     assertRoundsRetainRows();
   }
 
-  @Test
-  void partsOfFilesThatWereDeletedWithoutTheirDiskAreDeletedAfterItsMount() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partsOfFilesThatWereDeletedWithoutTheirDiskAreDeletedAfterItsMount(boolean startsWithoutDisk)
+      throws Exception {
     startWithDroppedTable(2);
     Path mountPoint = listMountPoints().getFirst();
-    Disk firstDisk = cluster.getNode("worker-0").getDisks().getFirst();
+    Disk firstDisk = new Disk(cluster.getConfig("worker-0").dataDirectories().getFirst());
     List<String> firstNames = firstDisk.list("loads");
     List<String> absentNames = new Disk(mountPoint).list("loads");
     assertThat(absentNames).isNotEmpty().hasSameSizeAs(firstNames);
     mountFileSystem(mountPoint, PARENT);
+    if (startsWithoutDisk) {
+      cluster.killNode("worker-0");
+      cluster.startNode("worker-0");
+    }
     InProcessCluster.waitUntil(
         "repair has replaced the files",
         () -> firstDisk.list("loads").stream().noneMatch(firstNames::contains));

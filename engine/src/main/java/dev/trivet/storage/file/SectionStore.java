@@ -126,16 +126,14 @@ public final class SectionStore {
     }
   }
 
-  private record Part(Disk disk, String name) {}
-
   private final DiskSet disks;
   private final StorageMemory memory;
   private final Map<Long, LoadFiles> loads = new HashMap<>();
   private final DeletedSections deletedSections = new DeletedSections();
   private final AtomicBoolean hasNewCorruption = new AtomicBoolean();
 
-  /** The parts of deleted files that were not on their disks then, and that a mount can restore. */
-  private final Set<Part> undeletedParts = ConcurrentHashMap.newKeySet();
+  /** The parts of deleted files that were on no disk then, and that a mount can restore. */
+  private final Set<String> undeletedPartNames = ConcurrentHashMap.newKeySet();
 
   /** Starts from the time, so that identifiers also grow across a disk that was absent. */
   private final AtomicLong lastFileId =
@@ -184,12 +182,9 @@ public final class SectionStore {
       files = loads.values().stream().flatMap(load -> load.files.values().stream()).toList();
     }
     Map<Disk, Set<String>> namesByDisk = recovery.listPartNames();
-    for (Part part : List.copyOf(undeletedParts)) {
-      if (namesByDisk.getOrDefault(part.disk, Set.of()).contains(part.name)) {
-        undeletedParts.remove(part);
-        part.disk.discardFile(part.name);
-      }
-    }
+    namesByDisk.forEach(
+        (disk, names) ->
+            names.stream().filter(undeletedPartNames::remove).forEach(disk::discardFile));
     boolean hasMarkedSection = false;
     for (StripedFile file : files) {
       for (Map.Entry<Integer, Disk> part : file.parts().entrySet()) {
@@ -491,10 +486,14 @@ public final class SectionStore {
   }
 
   private void deleteFile(StripedFile file) {
-    file.parts().entrySet().stream()
-        .map(part -> new Part(part.getValue(), file.getPartName(part.getKey())))
-        .filter(part -> !part.disk.exists(part.name))
-        .forEach(undeletedParts::add);
+    for (int part = 0; part < file.partCount(); part++) {
+      Disk disk = file.parts().get(part);
+      String name = file.getPartName(part);
+      // A part that the start has not found may be on a disk that was absent then.
+      if (disk == null ? isRecovered(file) : !disk.exists(name)) {
+        undeletedPartNames.add(name);
+      }
+    }
     file.delete();
   }
 
