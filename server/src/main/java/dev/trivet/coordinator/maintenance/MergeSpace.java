@@ -8,6 +8,7 @@ import dev.trivet.storage.table.StoredLoad;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The workers' free space at one inventory, less what merges have reserved since. A merge keeps its
@@ -30,7 +31,8 @@ final class MergeSpace {
 
   /**
    * Reserves the space of the merge of {@code sources}, unless it exceeds {@code fraction} of what
-   * a worker has. Tiny loads always fit, because their count delays new loads.
+   * a worker has. Tiny loads always fit, because their count delays new loads. An optional merge
+   * also leaves the space below which it would cause a release of retained data.
    */
   synchronized boolean tryReserve(
       CatalogSnapshot snapshot, List<StoredLoad> sources, double fraction) {
@@ -39,14 +41,26 @@ final class MergeSpace {
     }
     Map<String, Long> neededBytes = estimateBytes(snapshot, sources);
     neededBytes.keySet().retainAll(freeBytesByNode.keySet());
+    boolean sparesRetainedLoads =
+        fraction == OPTIONAL_FRACTION
+            && snapshot.getState().retention().streamStoredLoads().findAny().isPresent();
     if (neededBytes.entrySet().stream()
         .anyMatch(
             needed ->
-                needed.getValue() > fraction * freeBytesByNode.getOrDefault(needed.getKey(), 0L))) {
+                needed.getValue()
+                    > computeMaxBytes(needed.getKey(), fraction, sparesRetainedLoads))) {
       return false;
     }
     neededBytes.forEach((nodeId, bytes) -> freeBytesByNode.merge(nodeId, -bytes, Long::sum));
     return true;
+  }
+
+  private double computeMaxBytes(String nodeId, double fraction, boolean sparesRetainedLoads) {
+    long freeBytes = freeBytesByNode.getOrDefault(nodeId, 0L);
+    long capacityBytes = Objects.requireNonNull(inventories.get(nodeId)).space().capacityBytes();
+    double reservedBytes =
+        sparesRetainedLoads ? MoveSpace.MIN_FREE_FRACTION_WITHOUT_RELEASE * capacityBytes : 0;
+    return Math.min(fraction * freeBytes, freeBytes - reservedBytes);
   }
 
   /**

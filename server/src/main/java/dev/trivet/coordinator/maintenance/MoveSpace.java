@@ -25,7 +25,7 @@ final class MoveSpace {
   private static final double RESERVED_FRACTION = 0.2;
 
   /** Leaves room for small loads above the fraction at which retained data is released. */
-  private static final double MIN_FREE_FRACTION_WITHOUT_RELEASE =
+  static final double MIN_FREE_FRACTION_WITHOUT_RELEASE =
       1.2 * ReleasePlan.MIN_FREE_FRACTION_WITH_SUBSTITUTES;
 
   private record SectionId(long loadId, int bucket) {}

@@ -2,6 +2,7 @@ package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Precondition;
@@ -53,10 +54,13 @@ final class ReleasePlan {
   private static final double MIN_FREE_FRACTION = 2 * SpaceGuard.MIN_FREE_FRACTION;
 
   /**
-   * The limit for a shortage that only substitute copies or a rewrite cause, because it is
+   * The limit for a shortage that only substitute copies, merges or rewrites cause, because it is
    * temporary.
    */
   static final double MIN_FREE_FRACTION_WITH_SUBSTITUTES = 1.25 * SpaceGuard.MIN_FREE_FRACTION;
+
+  /** The part of the free space that a merge's current file takes with its staged rows. */
+  private static final double UNFINISHED_FILE_FRACTION = 0.05;
 
   /** The expiry of each commit would otherwise be an entry, and cause a round. */
   private static final double EXPIRY_SLACK_FRACTION = 0.01;
@@ -65,6 +69,7 @@ final class ReleasePlan {
   private record Share(long tableId, long weight, long oldestMicros) {}
 
   private final CatalogState state;
+  private final Set<Long> pinnedIds;
   private final Map<Long, TableHistory> remaining;
   private final Map<Long, Long> untilMicrosByTable = new TreeMap<>();
   private final Map<Long, String> reasonsByTable = new TreeMap<>();
@@ -82,6 +87,7 @@ final class ReleasePlan {
       Set<Long> pinnedIds,
       List<WorkerStatus> workers) {
     this.state = state;
+    this.pinnedIds = pinnedIds;
     Retention retention = state.retention();
     expiryMicros = Retention.computeExpiryMicros(state, nowMicros);
     long slackMicros = (long) (EXPIRY_SLACK_FRACTION * (nowMicros - expiryMicros));
@@ -180,7 +186,9 @@ final class ReleasePlan {
     }
     missingBytes -=
         Math.min(
-            (double) sumSubstituteBytes(nodeId, inventory) + space.rewriteBytes(),
+            (double) sumSubstituteBytes(nodeId, inventory)
+                + sumMergeBytes(inventory)
+                + space.rewriteBytes(),
             (MIN_FREE_FRACTION - MIN_FREE_FRACTION_WITH_SUBSTITUTES) * space.capacityBytes());
     if (missingBytes <= 0) {
       return;
@@ -201,6 +209,27 @@ final class ReleasePlan {
         Comparator.comparingLong(Share::oldestMicros),
         "worker %s has only %d of %d bytes free"
             .formatted(nodeId, space.freeBytes(), space.capacityBytes()));
+  }
+
+  /**
+   * Returns the space of the running merges, and of the replaced loads that snapshots still read.
+   */
+  private long sumMergeBytes(Inventory inventory) {
+    Set<Long> mergeIds =
+        state.runningLoads().values().stream()
+            .filter(LoadRecord::compaction)
+            .map(LoadRecord::loadId)
+            .collect(Collectors.toSet());
+    Set<Long> replacedIds = new HashSet<>(pinnedIds);
+    replacedIds.removeAll(state.getStoredLoads().keySet());
+    long storedBytes =
+        inventory.loads().stream()
+            .filter(load -> mergeIds.contains(load.loadId()) || replacedIds.contains(load.loadId()))
+            .mapToLong(LoadInventory::storedBytes)
+            .sum();
+    return inventory.stagedLoadIds().stream().anyMatch(mergeIds::contains)
+        ? storedBytes + (long) (UNFINISHED_FILE_FRACTION * inventory.space().freeBytes())
+        : storedBytes;
   }
 
   /** Returns the size of the worker's sections whose buckets have their homes on other workers. */

@@ -3,6 +3,7 @@ package dev.trivet.coordinator.maintenance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -190,20 +192,66 @@ class ReleasePlanTest {
     assertThat(listDroppedIds()).hasSize(expectedTableCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 160, 1", "false, 160, 0", "true, 120, 0"})
+  void outputOfARunningMergeCountsAsFreeUnlessTheDiskIsNearlyFull(
+      boolean isMerge, long freeBytes, int expectedTableCount) {
+    lastLoadId = CatalogHistory.MIN_ID_OFFSET;
+    dropTableOf(OTHER_OWNER_ID, 10, 1);
+    commitChanges(new Change.CreateTable(11, "merged", LAYOUT));
+    commitChanges(
+        new Change.BeginLoad(
+            new LoadRecord(0, 11, "", null, "", 0, isMerge, false, LoadRecord.State.RUNNING, 0)));
+    long runningId = state.runningLoads().keySet().iterator().next();
+
+    releaseForSpace(new TableSpace(freeBytes, 1000, 0, true), lastLoadId, runningId);
+
+    assertThat(listDroppedIds()).hasSize(expectedTableCount);
+  }
+
+  @Test
+  void mergeLeavesTheSpaceThatSparesRetainedRows() {
+    lastLoadId = CatalogHistory.MIN_ID_OFFSET;
+    assertThat(tryReserveMerge()).isTrue();
+    dropTableOf(OTHER_OWNER_ID, 10, 1);
+    assertThat(tryReserveMerge()).isFalse();
+  }
+
+  /** The merge takes 10% of a worker that has 22% free. */
+  private boolean tryReserveMerge() {
+    long bytes = 100 << 20;
+    commitChanges(createLoad(1));
+    StoredLoad source =
+        new StoredLoad(lastLoadId, 10, BucketSet.of(IntStream.of(0)), MAP.id(), bytes);
+    TableSpace space = new TableSpace(bytes * 22 / 10, 10 * bytes, 0, true);
+    Inventory inventory =
+        new Inventory(List.of(), List.of(), state.history(), space.freeBytes(), space, 0, Set.of());
+    return new MergeSpace(Map.of("a", inventory))
+        .tryReserve(
+            new CatalogSnapshot(state, () -> {}), List.of(source), MergeSpace.OPTIONAL_FRACTION);
+  }
+
   private void releaseForSpace(TableSpace space) {
     lastLoadId = CatalogHistory.MIN_ID_OFFSET;
     dropTableOf(OTHER_OWNER_ID, 10, 1);
-    LoadInventory load =
-        new LoadInventory(
-            lastLoadId,
-            BucketSet.of(IntStream.of(0)),
-            BucketSet.of(IntStream.empty()),
-            false,
-            false,
-            100,
-            List.of());
-    Inventory inventory =
-        new Inventory(List.of(load), List.of(), state.history(), 0, space, 0, Set.of());
+    releaseForSpace(space, lastLoadId);
+  }
+
+  private void releaseForSpace(TableSpace space, long... loadIds) {
+    List<LoadInventory> loads =
+        LongStream.of(loadIds)
+            .mapToObj(
+                loadId ->
+                    new LoadInventory(
+                        loadId,
+                        BucketSet.of(IntStream.of(0)),
+                        BucketSet.of(IntStream.empty()),
+                        false,
+                        false,
+                        100,
+                        List.of()))
+            .toList();
+    Inventory inventory = new Inventory(loads, List.of(), state.history(), 0, space, 0, Set.of());
 
     commitPlan(createPlan(Map.of("a", inventory)));
   }
