@@ -9,6 +9,9 @@
 **Fix.** The parser gives such a name a schema, so the binder finds no match. `ScriptTesterTest` fails for a function that is neither in
 `FunctionRegistry.INTERNAL_NAMES` nor compared with PostgreSQL.
 
+The first version broke a `REPEATABLE READ` row change after a merge, because `AddressTranslationBinder` called `digest_row` from SQL text.
+`CompactionIsolationTest` showed that. The digest is now a column of its scans.
+
 **Test.** `InternalFunctionTest`.
 
 **Cost.** A stored view or default that calls one of these undocumented names fails until it is replaced.

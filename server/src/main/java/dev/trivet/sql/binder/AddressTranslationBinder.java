@@ -1,7 +1,11 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.Table;
+import dev.trivet.columnar.DataType;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.parser.SqlParser;
+import dev.trivet.sql.planner.Plans;
 import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.HiddenColumn;
 import dev.trivet.storage.table.TableLayout;
@@ -9,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Binds the query that translates a deletion load to the addresses that compaction has given its
@@ -69,7 +72,7 @@ record AddressTranslationBinder(
     // Each scan of rows has one use, so that it is not materialized.
     Map<String, Relation> scans =
         Map.of(
-            "deletions", bindSharedScan(deletions, deletions.layout()),
+            "deletions", bindDeletions(),
             "marked_loads", bindRows(oldRows),
             "old_rows", bindRows(oldRows),
             "new_rows", bindRows(newRows));
@@ -81,8 +84,7 @@ record AddressTranslationBinder(
   private String formatRowsQuery(String relationName) {
     TableLayout layout = oldRows.layout();
     return """
-        SELECT origin_id, %s AS filter_key, digest_row(label_id%s) AS row_digest,
-          section_key, load_id, word_index, row_bits
+        SELECT origin_id, %s AS filter_key, row_digest, section_key, load_id, word_index, row_bits
         FROM %s"""
         .formatted(
             layout.keyIndexes().stream()
@@ -90,9 +92,6 @@ record AddressTranslationBinder(
                 .map(AddressTranslationBinder::getColumnName)
                 .findFirst()
                 .orElse("label_id"),
-            IntStream.range(0, layout.columns().size())
-                .mapToObj(index -> ", " + getColumnName(index))
-                .collect(Collectors.joining()),
             relationName);
   }
 
@@ -102,20 +101,36 @@ record AddressTranslationBinder(
         <= MAX_MEAN_FILTER_KEY_BYTES * statistics.rowCount();
   }
 
-  /** Names the table's columns by index, because a user's column may have a hidden one's name. */
+  /**
+   * Names the table's columns by index, because a user's column may have a hidden one's name. Adds
+   * {@code row_digest}, whose function SQL text cannot name.
+   */
   private Relation bindRows(Table table) {
-    Relation rows =
-        bindSharedScan(table, HiddenColumn.extendLayout(table.layout(), HiddenColumn.COUNT));
+    int columnCount = table.layout().columns().size();
+    PlanNode scan =
+        new RelationBinder(context)
+            .bindScan(table, HiddenColumn.extendLayout(table.layout(), HiddenColumn.COUNT))
+            .plan();
+    List<Expression> values = new ArrayList<>(scan.outputs().subList(0, columnCount));
+    values.addFirst(scan.outputs().get(columnCount + HiddenColumn.LABEL_ID.ordinal()));
+    PlanNode digests =
+        Plans.extend(
+            scan,
+            List.of(context.getPlans().allocate("row_digest", DataType.TEXT)),
+            List.of(context.getTyping().resolveCall("digest_row", values)));
+    Relation rows = Relation.of(context.getPlans().share(digests));
     List<String> names = new ArrayList<>(rows.names());
-    for (int index = 0; index < table.layout().columns().size(); index++) {
+    for (int index = 0; index < columnCount; index++) {
       names.set(index, getColumnName(index));
     }
     return rows.withNames(names);
   }
 
-  private Relation bindSharedScan(Table table, TableLayout layout) {
+  private Relation bindDeletions() {
     return Relation.of(
-        context.getPlans().share(new RelationBinder(context).bindScan(table, layout).plan()));
+        context
+            .getPlans()
+            .share(new RelationBinder(context).bindScan(deletions, deletions.layout()).plan()));
   }
 
   private static String getColumnName(int index) {
