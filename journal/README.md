@@ -13,6 +13,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [1 TB on 24 machines](terabyte.md)
 - [Dashboard traffic](dashboard-traffic.md)
 - [TPC-H beside DuckDB](tpch.md)
+- [Where the time goes on 240 workers](where-the-time-goes.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Testing spills against the whole memory limit](spill-benchmark.md)
 - [Keeping an old cluster as fast as a new one](aging.md)

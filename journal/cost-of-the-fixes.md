@@ -36,4 +36,11 @@ the first run of ded4da57, and a little during the first one of the fixes.
 
 No cost shows for queries, and at most 5% for the load. A small commit takes 1 to 2 ms longer, and DDL 2 to 4 ms, which includes the syncs of
 [bug 2305](bugs/bug-2305-audit-rows-after-a-crash.md). The measured build lacks the later fixes of bugs 2620 to 2624, 2640, 2641, 2664, 2665 and 2680 to 2686.
-These runs do not cover 240 workers, the result cache, backups or `REPEATABLE` samples. Each bug's file has its own cost.
+These runs do not cover the result cache, backups or `REPEATABLE` samples. Each bug's file has its own cost.
+
+With `--profile siltmark-240 --scale-factor 30 --seed 77 --runs 1 --warmups 1`, alternately, on a cluster that each commit loaded once:
+
+| Seconds | ded4da57 | 50552461 |
+|---|---|---|
+| The 12 queries, geometric mean | 2.35, 2.32, 2.26 | 2.32, 2.28, 2.28 |
+| Load of 432M rows, one run | 91.8 | 87.3 |
