@@ -63,7 +63,9 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   /** The disks whose record is from before this start, or before their last absence. */
   private final Set<Disk> unconfirmedDisks = new HashSet<>();
 
-  /** The directory at which this process has last accepted each disk id. */
+  /**
+   * The directory at which this process has last accepted each disk id, or found it at its start.
+   */
   private final Map<Long, Disk> acceptedDisksById = new HashMap<>();
 
   private final AtomicBoolean isCheckDue = new AtomicBoolean(true);
@@ -84,6 +86,13 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     NodeConfig config = node.getConfig();
     callTimeout = config.timing().failureTimeout();
     initialStates = readStates(new HashMap<>());
+    initialStates.forEach(
+        (disk, state) -> {
+          // An id that two directories have does not identify either.
+          if (state.hasId()) {
+            acceptedDisksById.merge(state.observed().diskId(), disk, (_, _) -> null);
+          }
+        });
     startedEmpty = initialStates.values().stream().allMatch(DirectoryState::isEmpty);
     checks = new PeriodicTask("disk-check", config.timing().heartbeatInterval(), this::pollDisks);
     transport.register(GetDiskStatus.class, _ -> getStatus());

@@ -6,10 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExchangedDisksTest extends MountFixture {
-  @Test
-  void workerRestartsAndFindsItsFilesAfterItsDisksExchangeDirectories() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void workerRestartsAndFindsItsFilesAfterItsDisksExchangeDirectories(boolean hasAcceptedDisks)
+      throws Exception {
     startWithMountedDisks(2, 2);
     insertRows();
     cluster.killNode("worker-0");
@@ -28,7 +32,15 @@ class ExchangedDisksTest extends MountFixture {
     // No repair can replace the files.
     cluster.killNode("worker-1");
 
-    mountFileSystem(mounts, "exchanged");
+    if (hasAcceptedDisks) {
+      mountFileSystem(mounts, "exchanged");
+    } else {
+      cluster.killNode(COORDINATOR);
+      cluster.killNode("worker-0");
+      cluster.startNode("worker-0");
+      mountFileSystem(mounts, "exchanged");
+      cluster.startNode(COORDINATOR);
+    }
 
     InProcessCluster.waitUntil(
         "worker-0 requests its restart", cluster.getNode("worker-0").getRestartRequest()::isDone);
