@@ -199,7 +199,7 @@ class LegacyDirectoryTest extends LoadFixture {
   }
 
   private <R> R callWorker(Request<R> request) {
-    return Futures.await(cluster.getNode(COORDINATOR).getTransport().call(WORKER, request));
+    return Futures.await(cluster.getNode(WORKER).getTransport().call(WORKER, request));
   }
 
   private Path findLastLoadFile() throws IOException {
