@@ -12,5 +12,5 @@ others as they avoid degraded workers.
 
 **Test.** `WriteAvailabilityTest.writesAvoidTwoFullWorkers`.
 
-**Cost.** Two system calls for each disk and heartbeat interval. A load during which both replicas of a bucket fill up still fails, and so can an immediate retry
+**Cost.** Two system calls for each disk and heartbeat interval. A load during which both replicas of a bucket fill up needed another fix
 ([bug 2684](bug-2684-two-nearly-full-workers-fail-a-load.md)).

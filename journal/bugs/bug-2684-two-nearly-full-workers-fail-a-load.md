@@ -1,17 +1,16 @@
-# Bug 2684: two nearly full workers fail a load (open)
+# Bug 2684: two nearly full workers failed a load
 
-**Found by** an independent tester, which is a model. ded4da57 has it too; the fix of bug 2443 does not cover it.
+**Found by** an independent tester, which is a model. ded4da57 has it too; the fix of bug 2443 did not cover it.
 
 **Symptom.** Two of five workers had 2 MiB free, and the others were almost empty. A load of 600,000 rows failed with 53100, and
-sometimes so did its immediate retry. With free space but no free inode, the first load of any size failed. No data is lost.
+sometimes so did its immediate retry. With free space but no free inode, the first load of any size failed. No data was lost.
 
-**Cause.** `DiskSet.hasWritableDisk` needs only 1 MiB, whatever the load's size. If both replicas of a bucket fail their seal, a
-substitute has no source, and the statement is not restarted. The coordinator avoids the two workers only after their next
-writability check and heartbeat, although it has received their errors.
+**Cause.** A worker is avoided only after it has less than 1 MiB or has failed a write. If both replicas of a bucket then failed a spill or their
+seal, a substitute had no sealed section to copy.
 
-**Fix.** None was attempted: it changes the write path, and no time was left to test that. The coordinator could avoid a worker as
-soon as its seal fails, and restart the statement as it does after a worker's loss. A `COPY` from the client cannot be restarted.
+**Fix.** A full worker keeps the batches that it has staged. The writers send the others to another worker, and one with space seals the
+union, as for [bug 2317](bug-2317-rolling-restart-fails-a-load.md). This needs no restart of the statement, so it covers `COPY`.
 
-**Workaround.** Retry the load after a few seconds. A worker avoids a disk for only 30 s after a failed write, so also free space.
+**Test.** `WriteAvailabilityTest.loadOutlastsTwoWorkersThatFillUp` and `InterruptedReplicasTest.copyOutlastsTwoWorkersThatFillUp`.
 
-**Test.** `WriteAvailabilityTest.loadOutlastsTwoWorkersThatFillUp`, an expected failure. It does not cover the retry's race.
+**Cost.** A load that fits nowhere tries more workers before it fails with 53100.

@@ -70,6 +70,7 @@ import dev.trivet.storage.write.EncoderSlots;
 import dev.trivet.storage.write.LoadCompactor;
 import dev.trivet.storage.write.LoadSealer;
 import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.StagedRowMerger;
 import dev.trivet.storage.write.StagedRowTransfer;
 import dev.trivet.storage.write.StagedRowTransfer.FetchStagedRows;
 import dev.trivet.storage.write.StagedRowTransfer.GetSubstitutes;
@@ -153,6 +154,7 @@ public final class Storage implements AutoCloseable {
     transport.register(FetchStagedRows.class, transfer::fetchRows);
     transport.registerWithPayload(ReadStagedRows.class, call -> transfer.readRows(call.request()));
     transport.register(SealLoad.class, sealer::sealClientLoad);
+    new StagedRowMerger(transport, staging, sealer, diskSet, loadAccount).registerHandlers();
     transport.register(
         CompactLoads.class,
         new LoadCompactor(scanResources, staging, sealer, sizing, maintenanceAccount)::compact);
@@ -292,7 +294,12 @@ public final class Storage implements AutoCloseable {
     return historyFile;
   }
 
-  /** Stops the background work and discards all staged rows. */
+  /** See {@link StagingArea#saveLoads}. */
+  public void saveStagedRows() {
+    staging.saveLoads();
+  }
+
+  /** Stops the background work and discards all staged rows that are not saved. */
   @Override
   public void close() {
     backgroundThreads.forEach(Thread::interrupt);

@@ -67,6 +67,8 @@ public final class Worker implements AutoCloseable {
     storage.setDiskCheck(diskGuard);
     SpaceGuard spaceGuard = new SpaceGuard(node, storage);
     node.getDisks().forEach(disk -> disk.setSpaceGuard(spaceGuard::reserveSpace));
+    // Closes before the disk guard, which the writes need.
+    AutoCloseable _ = node.addService(storage::saveStagedRows);
     ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
     fragments =
         node.addService(

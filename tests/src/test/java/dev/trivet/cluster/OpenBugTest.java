@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.coordinator.transaction.Load;
-import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.table.StorageMessages.SealLoad;
-import dev.trivet.storage.write.WriteSummary;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -22,22 +19,6 @@ import org.junit.jupiter.api.Test;
 class OpenBugTest extends LoadFixture {
   /** Exceeds the 10 s for which a merge waits for a row change. */
   private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(15);
-
-  @Test
-  void loadOutlastsARollingRestart() {
-    startClusterWithTable(InProcessOptions.ofWorkers(3));
-    try (Transaction transaction = beginTransaction(COORDINATOR)) {
-      Load load = transaction.beginLoad(tableId, null);
-      WriteSummary summary = writeRows(COORDINATOR, load, 0);
-      for (String nodeId : cluster.getWorkerIds()) {
-        cluster.getWorker(nodeId).close();
-        cluster.killNode(nodeId);
-        restartNode(nodeId);
-      }
-
-      assertBugShows(2317, "retry the load", () -> load.finish(summary));
-    }
-  }
 
   @Test
   void runningUpdateDelaysNoMergeOfLaterLoads() throws SQLException {

@@ -1,7 +1,6 @@
 package dev.trivet.cluster;
 
 import static dev.trivet.cluster.InProcessCluster.waitUntil;
-import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
@@ -162,10 +161,8 @@ class WriteAvailabilityTest extends LoadFixture {
           }
         }
       }
-      assertBugShows(
-          2684,
-          "(?i)no space",
-          () -> client.execute("INSERT INTO target SELECT id FROM generate_series(1, 100000) id"));
+      client.execute("INSERT INTO target SELECT id FROM generate_series(1, 100000) id");
+      client.assertRows("SELECT count(*), sum(id) FROM target", "100000|5000050000");
     }
   }
 

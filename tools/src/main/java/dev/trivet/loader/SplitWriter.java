@@ -61,7 +61,8 @@ final class SplitWriter {
   private static WriteSummary writeSplits(
       SplitReader reader, Transport transport, LoadTicket ticket) {
     LoadTarget target = ticket.target();
-    LoadWriter writer = new LoadWriter(transport, target, LoadWriter.getClientBufferBytes(target));
+    LoadWriter writer =
+        LoadWriter.createForClient(transport, target, LoadWriter.getClientBufferBytes(target));
     reader.drainSplits(ticket.defaults(), writer::accept);
     writer.finish();
     return writer.getSummary();

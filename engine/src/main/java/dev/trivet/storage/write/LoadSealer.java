@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -69,7 +70,11 @@ public final class LoadSealer {
 
   SealedSections seal(SealLoad request) {
     List<ObservedDomain> domains = writeFiles(request);
-    staging.closeLoad(request.loadId());
+    // The coordinator still needs the rows that this worker has received as a fallback.
+    if (staging.getWrittenBuckets(request.loadId()).keySet().stream()
+        .allMatch(bucket -> bucket < request.bucketCount())) {
+      staging.closeLoad(request.loadId());
+    }
     return new SealedSections(summarizeSections(request.loadId(), request.buckets()), domains);
   }
 
@@ -78,18 +83,23 @@ public final class LoadSealer {
    * running one.
    */
   public SealedSections sealClientLoad(SealLoad request) {
+    return runClientSeal(request.loadId(), () -> seal(request));
+  }
+
+  /** Runs {@code action} while no other seal of the load runs. */
+  <T> T runClientSeal(long loadId, Supplier<T> action) {
     CompletableFuture<Void> end = new CompletableFuture<>();
     for (CompletableFuture<Void> running;
-        (running = sealEndsByLoad.putIfAbsent(request.loadId(), end)) != null; ) {
+        (running = sealEndsByLoad.putIfAbsent(loadId, end)) != null; ) {
       Futures.await(running.copy());
     }
     Long startNanos = System.nanoTime();
     clientSealStartNanos.add(startNanos);
     try {
-      return seal(request);
+      return action.get();
     } finally {
       clientSealStartNanos.remove(startNanos);
-      sealEndsByLoad.remove(request.loadId());
+      sealEndsByLoad.remove(loadId);
       end.complete(null);
     }
   }

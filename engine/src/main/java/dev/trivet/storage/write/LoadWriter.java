@@ -21,15 +21,15 @@ import dev.trivet.storage.write.BucketPartitioner.Partitions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Sends rows of one load to the replicas of their buckets. A load may have many writers, each used
- * by one thread. A writer continues while each of its buckets has a replica that works, and names
- * the failed nodes in its summary.
+ * by one thread. A writer continues while each of its buckets has a replica that works or a {@link
+ * FallbackRouter fallback}, and names the failed nodes in its summary.
  */
 public final class LoadWriter implements BatchSink {
   /** With 1,920 buckets, this gives batches of about 250 rows of a typical fact table. */
@@ -69,6 +69,7 @@ public final class LoadWriter implements BatchSink {
   private final StagingEncoder encoder;
   private final long[] bucketRowCounts;
   private final Senders owner = new Senders();
+  private final FallbackRouter fallbacks;
   private Predicate<String> tryAbandonWorker = _ -> false;
   private int batchCount;
   private long bufferedBytes;
@@ -87,13 +88,22 @@ public final class LoadWriter implements BatchSink {
     buffer = new BatchBuilder(types);
     encoder = new StagingEncoder(target.layout());
     bucketRowCounts = new long[target.replicaMap().getBucketCount()];
+    fallbacks = new FallbackRouter(target.replicaMap(), owner::openSender, owner::createSender);
   }
 
   /** A coordinator may itself be cut off. Its retry of the load names the workers that are down. */
   public static LoadWriter createOnCoordinator(
       Transport transport, LoadTarget target, long bufferBytes) {
-    LoadWriter writer = new LoadWriter(transport, target, bufferBytes);
+    LoadWriter writer = createForClient(transport, target, bufferBytes);
     writer.namesUnreachableWorkers = false;
+    return writer;
+  }
+
+  /** For rows that cannot be produced again. See {@link FallbackRouter#tolerateRestarts}. */
+  public static LoadWriter createForClient(
+      Transport transport, LoadTarget target, long bufferBytes) {
+    LoadWriter writer = new LoadWriter(transport, target, bufferBytes);
+    writer.fallbacks.tolerateRestarts();
     return writer;
   }
 
@@ -181,9 +191,9 @@ public final class LoadWriter implements BatchSink {
   public void finish() {
     flush();
     // A reply can redirect batches to a sender that was already flushed.
-    while (senders.values().stream().anyMatch(ReplicaSender::hasPendingRows)) {
-      List.copyOf(senders.values()).forEach(ReplicaSender::flush);
-      List.copyOf(senders.values()).forEach(ReplicaSender::awaitReply);
+    while (listSenders().stream().anyMatch(ReplicaSender::hasPendingRows)) {
+      listSenders().forEach(ReplicaSender::flush);
+      listSenders().forEach(ReplicaSender::awaitReply);
     }
     checkReplicas();
     isFinished = true;
@@ -228,7 +238,7 @@ public final class LoadWriter implements BatchSink {
       encoder.encodeRange(
           batch, starts[i], starts[i + 1], (summary, bytes) -> sendBatch(bucket, summary, bytes));
     }
-    List.copyOf(senders.values()).forEach(ReplicaSender::flush);
+    listSenders().forEach(ReplicaSender::flush);
     buffer.clear();
     bufferedBytes = 0;
     checkReplicas();
@@ -249,6 +259,21 @@ public final class LoadWriter implements BatchSink {
     bucketRowCounts[bucket] += summary.rowCount();
   }
 
+  private List<ReplicaSender> listSenders() {
+    return Stream.concat(senders.values().stream(), fallbacks.streamReopenedSenders()).toList();
+  }
+
+  private boolean hasWorkingReplica(int bucket) {
+    for (String nodeId : target.replicaMap().getReplicas(bucket)) {
+      ReplicaSender sender = owner.openSender(nodeId);
+      if (sender.findSubstituteId(bucket).map(owner::openSender).orElse(sender).getFailure()
+          == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Map<String, String> listFailures() {
     Map<String, String> failures = new TreeMap<>();
     senders.forEach(
@@ -261,20 +286,14 @@ public final class LoadWriter implements BatchSink {
     return failures;
   }
 
-  private boolean hasSubstitute(int bucket, Set<String> failedIds) {
-    return target.replicaMap().getReplicas(bucket).stream()
-        .flatMap(nodeId -> owner.openSender(nodeId).findSubstituteId(bucket).stream())
-        .anyMatch(nodeId -> !failedIds.contains(nodeId));
-  }
-
-  /** Throws if a bucket with rows has lost all its replicas. */
+  /** Throws if a bucket with rows has lost all its replicas, and has no fallback. */
   private void checkReplicas() {
     Map<String, String> failures = listFailures();
     for (int bucket = 0; !failures.isEmpty() && bucket < bucketRowCounts.length; bucket++) {
       List<String> nodeIds = target.replicaMap().getReplicas(bucket);
       if (bucketRowCounts[bucket] > 0
-          && failures.keySet().containsAll(nodeIds)
-          && !hasSubstitute(bucket, failures.keySet())) {
+          && !hasWorkingReplica(bucket)
+          && !fallbacks.acceptsBucket(bucket)) {
         failures.keySet().retainAll(nodeIds);
         ReplicaSender sender = requireNonNull(senders.get(nodeIds.getFirst()));
         TrivetException failure = requireNonNull(sender.getFailure());
@@ -292,11 +311,19 @@ public final class LoadWriter implements BatchSink {
   private final class Senders implements ReplicaSender.Owner {
     @Override
     public ReplicaSender openSender(String nodeId) {
-      return senders.computeIfAbsent(
-          nodeId,
-          _ ->
-              new ReplicaSender(
-                  transport, nodeId, new AppendRows(target.loadId(), writerId), account, this));
+      return senders.computeIfAbsent(nodeId, this::createSender);
+    }
+
+    ReplicaSender createSender(String nodeId) {
+      return new ReplicaSender(
+          transport, nodeId, new AppendRows(target.loadId(), writerId), account, this);
+    }
+
+    @Override
+    public void acceptUndeliveredBatch(BatchEntry entry) {
+      if (!hasWorkingReplica(entry.bucket() % bucketRowCounts.length)) {
+        fallbacks.sendBatch(entry);
+      }
     }
 
     @Override

@@ -34,6 +34,9 @@ public final class ReplicaSender {
 
     /** Returns whether {@code nodeId} has been declared failed, and the load can omit it. */
     boolean tryAbandonWorker(String nodeId);
+
+    /** Takes a batch that a failed sender has no acknowledgment and no substitute for. */
+    void acceptUndeliveredBatch(BatchEntry entry);
   }
 
   private final Transport transport;
@@ -90,6 +93,8 @@ public final class ReplicaSender {
       }
     } else if (owner != null && substituteIds.containsKey(entry.bucket())) {
       owner.openSender(substituteIds.get(entry.bucket())).addBatch(entry);
+    } else if (owner != null) {
+      owner.acceptUndeliveredBatch(entry);
     }
   }
 
@@ -100,8 +105,8 @@ public final class ReplicaSender {
     }
     awaitReply();
     if (failure == null && owner != null && owner.tryAbandonWorker(nodeId)) {
-      failure =
-          new TrivetException(SqlState.CONNECTION_FAILURE, "node " + nodeId + " is unreachable");
+      recordFailure(
+          new TrivetException(SqlState.CONNECTION_FAILURE, "node " + nodeId + " is unreachable"));
     }
     if (failure == null) {
       byte[] payload = message.toByteArray();
@@ -140,15 +145,19 @@ public final class ReplicaSender {
       PeerCalls.await(inFlight, () -> transport.call(nodeId, request, Reply.NO_PAYLOAD, account));
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
-      failure = e;
-      if (e.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
-        substituteIds = fetchSubstituteIds();
-      }
-      byte[] unsentPayload = message.toByteArray();
-      message = new ByteOutput();
-      redirectBatches(unacknowledgedPayload.getAndSet(Reply.NO_PAYLOAD));
-      redirectBatches(unsentPayload);
+      recordFailure(e);
     }
+  }
+
+  private void recordFailure(TrivetException error) {
+    failure = error;
+    if (error.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+      substituteIds = fetchSubstituteIds();
+    }
+    byte[] unsentPayload = message.toByteArray();
+    message = new ByteOutput();
+    redirectBatches(unacknowledgedPayload.getAndSet(Reply.NO_PAYLOAD));
+    redirectBatches(unsentPayload);
   }
 
   private Map<Integer, String> fetchSubstituteIds() {
@@ -165,7 +174,7 @@ public final class ReplicaSender {
 
   private void redirectBatches(byte[] payload) {
     ByteInput input = new ByteInput(payload, 0);
-    while (!substituteIds.isEmpty() && input.getPosition() < payload.length) {
+    while (input.getPosition() < payload.length) {
       addBatch(BatchEntry.read(input));
     }
   }

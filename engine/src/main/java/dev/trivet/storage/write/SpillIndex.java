@@ -33,12 +33,7 @@ final class SpillIndex {
   void writeBlocks(Consumer<StagedBatch> spillBlock) {
     for (int level = 0; getLevel(level).size() >= MIN_BLOCK_ENTRY_COUNT; level++) {
       ByteOutput output = new ByteOutput();
-      for (StagedBatch entry : getLevel(level)) {
-        if (!files.contains(entry.getLocation().file())) {
-          files.add(entry.getLocation().file());
-        }
-        entry.writeEntry(output, files);
-      }
+      getLevel(level).forEach(entry -> writeEntry(entry, output));
       StagedBatch block = new StagedBatch(0, 0, BLOCK_SUMMARY, output.toByteArray());
       spillBlock.accept(block);
       synchronized (this) {
@@ -46,6 +41,37 @@ final class SpillIndex {
         getLevel(level + 1).add(block);
       }
     }
+  }
+
+  /** Describes the entries that are in memory. They refer to {@link #listFiles}. */
+  synchronized byte[] encodeLevels() {
+    ByteOutput output = new ByteOutput();
+    for (int level = 0; level < levels.size(); level++) {
+      for (StagedBatch entry : levels.get(level)) {
+        output.writeVarLong(level);
+        writeEntry(entry, output);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  List<DiskFile> listFiles() {
+    return List.copyOf(files);
+  }
+
+  /** Gives an empty index the results of {@link #encodeLevels} and {@link #listFiles}. */
+  synchronized void decodeLevels(byte[] encoded, List<DiskFile> savedFiles) {
+    files.addAll(savedFiles);
+    for (ByteInput input = new ByteInput(encoded, 0); input.getPosition() < encoded.length; ) {
+      getLevel(input.readVarInt()).add(StagedBatch.readEntry(input, files));
+    }
+  }
+
+  private void writeEntry(StagedBatch entry, ByteOutput output) {
+    if (!files.contains(entry.getLocation().file())) {
+      files.add(entry.getLocation().file());
+    }
+    entry.writeEntry(output, files);
   }
 
   /** Returns the batches and blocks that are in memory, oldest first. */
@@ -75,7 +101,7 @@ final class SpillIndex {
   }
 
   private synchronized List<StagedBatch> getLevel(int level) {
-    if (level == levels.size()) {
+    while (level >= levels.size()) {
       levels.add(new ArrayList<>());
     }
     return levels.get(level);

@@ -2,6 +2,8 @@ package dev.trivet.storage.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
@@ -12,10 +14,12 @@ import dev.trivet.storage.table.Groups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The unsealed rows of one load in one bucket. It has spill files of its own, so that a seal reads
@@ -28,10 +32,14 @@ public final class StagedBucket {
   /** Bounds the time for which a spill delays an append, whatever the worker's memory. */
   private static final int MAX_REQUESTS_PER_SPILL = 16;
 
-  private static final AtomicLong LAST_FILE_ID = new AtomicLong();
-
   /** The totals of all batches; {@code weight} is that of {@link SectionSorter}. */
   record Size(long rowCount, long bytes, long weight) {}
+
+  /** A spill file, on the disk with the directory {@code diskRoot}. */
+  record FileName(String diskRoot, String name) {}
+
+  /** A bucket whose batches are all in {@code files}. {@code index} is a {@link SpillIndex}. */
+  record SavedBucket(Size size, List<FileName> files, byte[] index) {}
 
   private final long loadId;
   private final DiskSet disks;
@@ -41,6 +49,9 @@ public final class StagedBucket {
   private final List<StagedBatch> unspilledBatches = new ArrayList<>();
 
   private final Map<Disk, DiskFile> spillFiles = new ConcurrentHashMap<>();
+
+  /** Every file of this bucket, including the read-only ones of an earlier process. */
+  private final Map<DiskFile, Disk> disksByFile = new ConcurrentHashMap<>();
 
   private Size size = new Size(0, 0, 0);
   private long memoryBytes;
@@ -97,6 +108,9 @@ public final class StagedBucket {
   /** Moves batches to disk, after any spill of this bucket that is running. */
   void spillBatches() {
     List<StagedBatch> candidates = beginSpill();
+    if (candidates == null) {
+      return;
+    }
     try {
       var _ = disks.writeWithFailover(targets -> spillTo(targets.getFirst(), candidates));
     } finally {
@@ -104,6 +118,62 @@ public final class StagedBucket {
         deleteFiles();
       }
     }
+  }
+
+  /**
+   * Spills and syncs all batches, and then refuses further use. A later {@link #discard} keeps the
+   * files. Returns nothing if the bucket was discarded.
+   */
+  Optional<SavedBucket> saveBatches() {
+    while (!tryDetach()) {
+      spillBatches();
+      if (isDiscarded()) {
+        return Optional.empty();
+      }
+    }
+    byte[] index = spillIndex.encodeLevels();
+    try {
+      disksByFile.forEach((file, disk) -> disk.syncFile(file.getName()));
+    } finally {
+      disksByFile.keySet().forEach(file -> DiskSet.runCleanup(file::close));
+    }
+    List<FileName> names =
+        spillIndex.listFiles().stream()
+            .map(
+                file ->
+                    new FileName(
+                        requireNonNull(disksByFile.get(file)).getRoot().toString(), file.getName()))
+            .toList();
+    return Optional.of(new SavedBucket(getSize(), names, index));
+  }
+
+  /** Gives this empty bucket the batches of {@code saved}, or throws if a file is missing. */
+  synchronized void restoreBatches(SavedBucket saved) {
+    List<DiskFile> files = new ArrayList<>();
+    for (FileName name : saved.files) {
+      Disk disk =
+          disks.getDisks().stream()
+              .filter(candidate -> candidate.getRoot().toString().equals(name.diskRoot))
+              .findAny()
+              .orElseThrow(
+                  () ->
+                      new TrivetException(
+                          SqlState.UNDEFINED_FILE, "disk " + name.diskRoot + " is missing"));
+      files.add(disk.open(name.name));
+      disksByFile.put(files.getLast(), disk);
+    }
+    spillIndex.decodeLevels(saved.index, files);
+    size = saved.size;
+  }
+
+  private synchronized boolean tryDetach() {
+    boolean isSpilled = !isDiscarded && !isSpilling && unspilledBatches.isEmpty();
+    isDiscarded |= isSpilled;
+    return isSpilled;
+  }
+
+  private synchronized boolean isDiscarded() {
+    return isDiscarded;
   }
 
   void discard() {
@@ -119,13 +189,17 @@ public final class StagedBucket {
     deleteFiles();
   }
 
-  private synchronized List<StagedBatch> beginSpill() {
+  private synchronized @Nullable List<StagedBatch> beginSpill() {
     try {
       while (isSpilling) {
         wait();
       }
     } catch (InterruptedException e) {
       throw Futures.restoreInterrupt(e);
+    }
+    // The files of a discarded bucket are either deleted or saved.
+    if (isDiscarded) {
+      return null;
     }
     isSpilling = true;
     return unspilledBatches.stream().sorted(StagedBatch.WRITER_ORDER).toList();
@@ -150,12 +224,7 @@ public final class StagedBucket {
   }
 
   private void writeBatches(Disk disk, List<StagedBatch> request, ByteOutput buffer) {
-    DiskFile file =
-        spillFiles.computeIfAbsent(
-            disk,
-            _ ->
-                disk.create(
-                    StagedLoad.DIRECTORY + "/" + loadId + "-" + LAST_FILE_ID.incrementAndGet()));
+    DiskFile file = spillFiles.computeIfAbsent(disk, this::createFile);
     appendBatches(file, request, buffer);
     synchronized (this) {
       spillIndex.addBatches(request);
@@ -163,6 +232,13 @@ public final class StagedBucket {
       changeMemory(-(buffer.getSize() + (long) request.size() * BATCH_OVERHEAD_BYTES));
     }
     spillIndex.writeBlocks(block -> appendBatches(file, List.of(block), buffer));
+  }
+
+  /** The name is random, because files of an earlier process may exist. */
+  private DiskFile createFile(Disk disk) {
+    DiskFile file = disk.create(StagedLoad.DIRECTORY + "/" + loadId + "-" + UUID.randomUUID());
+    disksByFile.put(file, disk);
+    return file;
   }
 
   private void appendBatches(DiskFile file, List<StagedBatch> request, ByteOutput buffer) {
@@ -184,8 +260,8 @@ public final class StagedBucket {
   }
 
   private void deleteFiles() {
-    spillFiles.forEach(
-        (disk, file) -> {
+    disksByFile.forEach(
+        (file, disk) -> {
           DiskSet.runCleanup(file::close);
           disk.discardFile(file.getName());
         });

@@ -53,6 +53,15 @@ public final class StagedLoad {
     return List.copyOf(buckets.values());
   }
 
+  /** Omits the buckets that hold the intermediate batches of a sort. */
+  synchronized Map<Integer, StagedBucket> getWrittenBuckets() {
+    Map<Integer, StagedBucket> written = new HashMap<>(buckets);
+    written
+        .entrySet()
+        .removeIf(entry -> entry.getKey() < 0 || entry.getValue().getSize().rowCount() == 0);
+    return written;
+  }
+
   public List<byte[]> readBatches(List<StagedBatch> batches) {
     checkNotDiscarded();
     try {

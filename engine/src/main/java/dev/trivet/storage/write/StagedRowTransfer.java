@@ -106,19 +106,27 @@ public final class StagedRowTransfer {
                     batch.sequence
                         < request.endSequences.getOrDefault(batch.writerId, Integer.MAX_VALUE))
             .toList();
-    ByteOutput output = new ByteOutput();
-    if (!earlier.isEmpty()) {
-      int replyBytes = Math.min(DISK_REQUESTS_PER_REPLY * disks.getRequestBytes(), MAX_REPLY_BYTES);
-      List<StagedBatch> batches =
-          Groups.cutByWeight(earlier, batch -> batch.length, replyBytes).getFirst();
-      Iterator<byte[]> contents = load.readBatches(batches).iterator();
-      for (StagedBatch batch : batches) {
-        output.writeSignedVarLong(batch.writerId);
-        new BatchEntry(request.bucket, batch.sequence, batch.summary, contents.next())
-            .write(output);
-      }
+    if (earlier.isEmpty()) {
+      return Reply.ofPayload(Reply.NO_PAYLOAD);
     }
-    return Reply.ofPayload(output.toByteArray());
+    List<StagedBatch> batches =
+        Groups.cutByWeight(earlier, batch -> batch.length, getReplyBytes(disks)).getFirst();
+    return Reply.ofPayload(encodeBatches(load, request.bucket, batches));
+  }
+
+  static int getReplyBytes(DiskSet disks) {
+    return Math.min(DISK_REQUESTS_PER_REPLY * disks.getRequestBytes(), MAX_REPLY_BYTES);
+  }
+
+  /** Returns a writer id and a {@link BatchEntry} for each of {@code batches}. */
+  static byte[] encodeBatches(StagedLoad load, int bucket, List<StagedBatch> batches) {
+    ByteOutput output = new ByteOutput();
+    Iterator<byte[]> contents = load.readBatches(batches).iterator();
+    for (StagedBatch batch : batches) {
+      output.writeSignedVarLong(batch.writerId);
+      new BatchEntry(bucket, batch.sequence, batch.summary, contents.next()).write(output);
+    }
+    return output.toByteArray();
   }
 
   /** Extends each writer's suffix backwards, so that another source can continue at any point. */

@@ -19,8 +19,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The unsealed loads of one worker. They share a fifth of its memory and spill beyond that. None
- * survives a restart; the seal then fails its row count check.
+ * The unsealed loads of one worker. They share a fifth of its memory and spill beyond that. Only
+ * {@link #saveLoads} lets them survive a restart; otherwise the seal fails its row count check.
  */
 public final class StagingArea {
 
@@ -40,15 +40,24 @@ public final class StagingArea {
   private final Map<Long, StagedLoad> loads = new HashMap<>();
   private final SequencedSet<Long> closedLoadIds = new LinkedHashSet<>();
   private volatile boolean isPoolFull;
+  private volatile boolean isShuttingDown;
 
   public StagingArea(DiskSet disks, StorageMemory memory, IoAccount account) {
     this.disks = disks;
     this.memory = memory;
     spillPermits = new Semaphore(disks.getDisks().size(), true);
     this.account = account;
-    disks
-        .getDisks()
-        .forEach(disk -> DiskSet.runCleanup(() -> disk.deleteDirectory(StagedLoad.DIRECTORY)));
+    StagingManifest.restoreLoads(disks, this::openLoad, account);
+  }
+
+  /** Refuses further requests, and stores the staged rows for the next start. Never throws. */
+  public void saveLoads() {
+    Map<Long, StagedLoad> openLoads;
+    synchronized (this) {
+      isShuttingDown = true;
+      openLoads = Map.copyOf(loads);
+    }
+    StagingManifest.saveLoads(disks, openLoads, account);
   }
 
   /** Throws if the load was closed recently, or if its rows are redirected. */
@@ -66,7 +75,27 @@ public final class StagingArea {
     return load == null ? Substitutes.NONE : load.getSubstitutes();
   }
 
+  /** Returns the buckets of a load that have rows, without opening it. */
+  synchronized Map<Integer, StagedBucket> getWrittenBuckets(long loadId) {
+    checkRunning();
+    StagedLoad load = loads.get(loadId);
+    return load == null ? Map.of() : load.getWrittenBuckets();
+  }
+
+  /** Like {@link #openLoad}, also for a load that this worker has sealed. */
+  synchronized StagedLoad reopenLoad(long loadId) {
+    closedLoadIds.remove(loadId);
+    return openLoad(loadId);
+  }
+
+  private void checkRunning() {
+    if (isShuttingDown) {
+      throw new TrivetException(SqlState.CONNECTION_FAILURE, "the worker is shutting down");
+    }
+  }
+
   private void checkNotClosed(long loadId) {
+    checkRunning();
     if (closedLoadIds.contains(loadId)) {
       throw StagedLoad.createClosedError(loadId);
     }
@@ -99,10 +128,16 @@ public final class StagingArea {
           SqlState.PROTOCOL_VIOLATION,
           "a batch of load %d has the invalid row count %d".formatted(loadId, rowCount));
     }
-    addBatch(
-        openLoad(loadId),
-        entry.bucket(),
-        new StagedBatch(writerId, entry.sequence(), entry.summary(), entry.bytes()));
+    try {
+      addBatch(
+          openLoad(loadId),
+          entry.bucket(),
+          new StagedBatch(writerId, entry.sequence(), entry.summary(), entry.bytes()));
+    } catch (TrivetException error) {
+      // A saved bucket refuses rows as that of an aborted load does.
+      checkRunning();
+      throw error;
+    }
   }
 
   public void addBatch(StagedLoad load, int bucket, StagedBatch batch) {

@@ -120,7 +120,11 @@ public final class FailureDiagnoser {
 
   /** Returns whether the process of {@code worker} is disconnected and announced no shutdown. */
   public boolean isMissing(WorkerStatus worker) {
-    return !isConnected(worker) && !stoppedIncarnations.contains(worker.incarnation());
+    return !isConnected(worker) && !hasAnnouncedShutdown(worker);
+  }
+
+  public boolean hasAnnouncedShutdown(WorkerStatus worker) {
+    return stoppedIncarnations.contains(worker.incarnation());
   }
 
   private static Set<String> selectIds(

@@ -136,7 +136,14 @@ public final class Load {
       throw new IllegalStateException("load " + record.loadId() + " is already finished");
     }
     replicas.sealRows(summary);
-    updateCopies(() -> replicas.restoreCopies(getLocalPlacement()));
+    new RestartWaiter(transactions.getMembership(), diagnoser, getTarget().replicaMap().nodeIds())
+        .runWithRetries(
+            () ->
+                updateCopies(
+                    () -> {
+                      replicas.recoverSections(summary, getLocalPlacement());
+                      replicas.restoreCopies(getLocalPlacement());
+                    }));
   }
 
   /** The second step of {@link #finish}. */

@@ -26,6 +26,7 @@ import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
 import dev.trivet.storage.write.LoadTarget;
 import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.StagedRowMerger.MergedSections;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -201,9 +202,79 @@ public final class LoadReplicas {
     abandonedSeals.putAll(seals);
     abandonedSeals.keySet().retainAll(failures.keySet());
     abandonedSeals.keySet().retainAll(membership.getDegradedIds());
-    degradedReplicas.discardUnsealedRows(abandonedSeals.keySet());
-    for (int column = 0; column < domains.size(); column++) {
-      if (domains.get(column).domain().nullable()) {
+    if (listUnsealedBuckets().isEmpty()) {
+      degradedReplicas.discardUnsealedRows(abandonedSeals.keySet());
+    }
+    checkNullable(domains);
+  }
+
+  /**
+   * Seals the buckets that none of their replicas has sealed, if the workers together have their
+   * rows. Otherwise {@link #restoreCopies} reports the failure.
+   */
+  void recoverSections(WriteSummary summary, Placement currentPlacement) {
+    awaitNeededSeals();
+    if (listUnsealedBuckets().isEmpty()
+        || !failures.values().stream().allMatch(SectionRecovery::isRecoverable)) {
+      return;
+    }
+    SectionRecovery recovery =
+        new SectionRecovery(transport, membership, target, summary.bucketRowCounts());
+    Placement placement = currentPlacement.withCoarserBuckets(replicas.size());
+    boolean hasRowsWithoutSpace = false;
+    for (int round = 0; round < MAX_COPY_ROUNDS; round++) {
+      Map<String, Long> incarnations = getIncarnations(membership);
+      Set<String> excluded = getUnusableNodes(placement, incarnations);
+      excluded.addAll(findFailedWriters(incarnations));
+      Set<String> avoidedIds = membership.getAvoidedIds();
+      Map<Integer, List<String>> candidates = new TreeMap<>();
+      for (int bucket : listUnsealedBuckets()) {
+        candidates.put(
+            bucket, placement.chooseReplicas(bucket, replicas.get(bucket), excluded, avoidedIds));
+      }
+      WorkerReplies<MergedSections> replies = recovery.sealBuckets(candidates);
+      recordErrors(replies.errors(), incarnations);
+      replies
+          .responses()
+          .forEach(
+              (nodeId, reply) -> {
+                if (reply.hasExactDomains()) {
+                  checkNullable(reply.sealed().domains());
+                }
+                recordSections(nodeId, incarnations, reply.sealed());
+              });
+      if (listUnsealedBuckets().isEmpty()) {
+        recovery.discardStagedRows(abandonedSeals.keySet());
+        return;
+      }
+      if (replies.errors().isEmpty()) {
+        break;
+      }
+      hasRowsWithoutSpace =
+          replies.errors().values().stream().noneMatch(Retry.ON_SAME_REPLICA::appliesTo);
+    }
+    if (hasRowsWithoutSpace) {
+      // A retry of the load would not help.
+      failures.values().removeIf(Retry.ON_SAME_REPLICA::appliesTo);
+    }
+  }
+
+  private List<Integer> listUnsealedBuckets() {
+    return holders.keySet().stream().filter(bucket -> !sections.containsKey(bucket)).toList();
+  }
+
+  /** Returns the running workers that have failed to write, and not just to be reached. */
+  private List<String> findFailedWriters(Map<String, Long> incarnations) {
+    return failures.entrySet().stream()
+        .filter(failure -> !Retry.ON_SAME_REPLICA.appliesTo(failure.getValue()))
+        .map(Map.Entry::getKey)
+        .filter(nodeId -> Objects.equals(incarnations.get(nodeId), failedIncarnations.get(nodeId)))
+        .toList();
+  }
+
+  private void checkNullable(List<ObservedDomain> columnDomains) {
+    for (int column = 0; column < columnDomains.size(); column++) {
+      if (columnDomains.get(column).domain().nullable()) {
         target.checkNullable(column);
       }
     }
@@ -408,22 +479,23 @@ public final class LoadReplicas {
       BiPredicate<String, Set<String>> isReplaceable) {
     WorkerReplies<SealedSections> replies =
         WorkerReplies.callWorkers(transport, membership, requests, isReplaceable);
-    replies
-        .errors()
-        .forEach(
-            (nodeId, error) -> {
-              failures.putLast(nodeId, error);
-              failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, UNCONFIRMED));
-            });
-    replies
-        .responses()
-        .forEach(
-            (nodeId, reply) -> {
-              domains = ObservedDomain.mergeColumns(domains, reply.domains());
-              for (SectionSummary section : reply.sections()) {
-                recordSection(nodeId, incarnations.getOrDefault(nodeId, UNCONFIRMED), section);
-              }
-            });
+    recordErrors(replies.errors(), incarnations);
+    replies.responses().forEach((nodeId, reply) -> recordSections(nodeId, incarnations, reply));
+  }
+
+  private void recordErrors(Map<String, TrivetException> errors, Map<String, Long> incarnations) {
+    errors.forEach(
+        (nodeId, error) -> {
+          failures.putLast(nodeId, error);
+          failedIncarnations.put(nodeId, incarnations.getOrDefault(nodeId, UNCONFIRMED));
+        });
+  }
+
+  private void recordSections(String nodeId, Map<String, Long> incarnations, SealedSections reply) {
+    domains = ObservedDomain.mergeColumns(domains, reply.domains());
+    for (SectionSummary section : reply.sections()) {
+      recordSection(nodeId, incarnations.getOrDefault(nodeId, UNCONFIRMED), section);
+    }
   }
 
   private void recordSection(String nodeId, long incarnation, SectionSummary section) {
