@@ -32,6 +32,7 @@ public final class WorkMeter {
   private final LongAdder readBytes = new LongAdder();
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder spilledBytes = new LongAdder();
+  private final LongAdder comparedPairCount = new LongAdder();
   private final AtomicLong memoryBytes = new AtomicLong();
   private final AtomicLong peakMemoryBytes = new AtomicLong();
   private final AtomicLong flags = new AtomicLong();
@@ -93,6 +94,10 @@ public final class WorkMeter {
     total.spilledBytes.add(bytes);
   }
 
+  public void addComparedPairs(long pairCount) {
+    total.comparedPairCount.add(pairCount);
+  }
+
   /** {@code deltaBytes} is negative for a release. */
   public void addMemoryBytes(long deltaBytes) {
     total.peakMemoryBytes.accumulateAndGet(total.memoryBytes.addAndGet(deltaBytes), Math::max);
@@ -124,6 +129,10 @@ public final class WorkMeter {
 
   public long getSpilledBytes() {
     return spilledBytes.sum();
+  }
+
+  public long getComparedPairCount() {
+    return comparedPairCount.sum();
   }
 
   public long getPeakMemoryBytes() {

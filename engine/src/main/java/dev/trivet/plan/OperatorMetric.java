@@ -6,6 +6,8 @@ public enum OperatorMetric {
   ROW_COUNT,
   /** The stored rows that a scan has read, before its filters. */
   SCANNED_ROW_COUNT,
+  /** The pairs with equal keys on which a join has evaluated its condition. */
+  COMPARED_PAIR_COUNT,
   CPU_NANOS,
   /** The part of {@link #CPU_NANOS} that ends an input's pipeline: a build, or the sending side. */
   SINK_CPU_NANOS,

@@ -11,7 +11,11 @@ export const isActive = (query) => query.state === "running" || query.state === 
 /** A restarted coordinator reuses ids, so the start time is part of a query's identity. */
 export const getQueryKey = (query) => `${query.id}-${query.startMicros}`;
 
-/** Progress is indeterminate for a load, and until the workers' first reports. */
+function formatProgress(doneFraction) {
+  return doneFraction === null ? "progress unknown" : `${Math.floor(100 * doneFraction)}% done`;
+}
+
+/** The bar is indeterminate while the progress is unknown. */
 function renderProgress({ state, doneFraction }) {
   if (state !== "running") return null;
   return createElement("progress", doneFraction === null ? {} : { value: doneFraction });
@@ -82,8 +86,7 @@ export function renderDetail(detail) {
   const { status, plan } = detail;
   const key = getQueryKey(status);
   const predicted = plan ? `, predicted ${formatSeconds(plan.predicted_seconds)}` : "";
-  const progress = status.state === "finished" || status.doneFraction === null
-    ? "" : `, ${Math.floor(100 * status.doneFraction)}% done`;
+  const progress = status.state === "finished" ? "" : `, ${formatProgress(status.doneFraction)}`;
   const error = isActive(status) ? detail.cancelError : status.error;
   return [
     isActive(status) && createElement("button", { id: `cancel-${key}`, value: key }, `Cancel query ${status.id}`),

@@ -85,6 +85,6 @@ class ProgressEstimatorTest {
     ProgressEstimator estimator =
         new ProgressEstimator(plan, Map.of(tableId, TABLE_ROW_COUNT), Map.of(0, run), LANE_COUNT);
     estimator.setRunningAttempt(counters, plan.plan().layout());
-    return estimator.estimateDoneFraction();
+    return estimator.estimateDoneFraction().orElseThrow();
   }
 }

@@ -41,14 +41,12 @@ class OpenBugTest extends LoadFixture {
   }
 
   @Test
-  void progressOfAnUpdateCoversItsWrites() throws SQLException {
+  void progressOfAnUpdateIsUnknownWhileItSeals() throws SQLException {
     startClusterWithTable(InProcessOptions.ofWorkers(2));
     commitLoad(0);
     try (SqlClient observer = new SqlClient(cluster.connect())) {
-      String query = "SELECT progress < 1 FROM system.queries WHERE query LIKE 'UPDATE%'";
-      runBlockedUpdate(
-          SealLoad.class,
-          () -> assertBugShows(2262, "\\[\"f\"]", () -> observer.assertRows(query, "t")));
+      String query = "SELECT progress IS NULL FROM system.queries WHERE query LIKE 'UPDATE%'";
+      runBlockedUpdate(SealLoad.class, () -> observer.assertRows(query, "t"));
     }
   }
 

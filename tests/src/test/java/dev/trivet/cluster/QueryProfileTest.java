@@ -219,6 +219,29 @@ class QueryProfileTest {
         "canceled|t|Project md5");
   }
 
+  /** Bug 2262. The join compares 144 million pairs, and emits none. */
+  @Test
+  void progressCoversThePairsThatAJoinRejects() {
+    String sql =
+        "SELECT count(*) FROM facts f JOIN facts g ON f.group_id = g.group_id AND md5(repeat((f.id + g.id)::TEXT, 1000)) = '' AND md5((f.id - g.id)::TEXT) = ''";
+    CompletableFuture<Void> end =
+        CompletableFuture.runAsync(
+            () -> client.assertError(sql, "57014"), Thread.ofPlatform()::start);
+    InProcessCluster.waitUntil(
+        "the query has started", () -> getLastQuery().getStatus(1000).text().equals(sql));
+    QueryRecord query = getLastQuery();
+    try {
+      InProcessCluster.waitUntil(
+          "the probe side is scanned, and the progress is low or unknown",
+          () ->
+              sumValues(explainQuery(query), "Scan", "row_count") > FACT_ROW_COUNT
+                  && query.getProgress().getDoneFraction().orElse(0.0) < 0.05);
+    } finally {
+      query.cancel();
+    }
+    end.join();
+  }
+
   private static void waitForRows(QueryRecord query, String operatorPrefix, int attemptCount) {
     InProcessCluster.waitUntil(
         "attempt %d has reported rows of %s".formatted(attemptCount, operatorPrefix),

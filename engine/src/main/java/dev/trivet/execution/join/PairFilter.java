@@ -3,6 +3,7 @@ package dev.trivet.execution.join;
 import dev.trivet.columnar.Batch;
 import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.kernel.CompiledFilter;
+import dev.trivet.io.WorkMeter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ final class PairFilter {
           movePairs(selection, selectedCount, start, matchCount, probeRows, buildRows);
           matchCount += selectedCount;
         });
+    WorkMeter.getCurrent().addComparedPairs(count);
     return matchCount;
   }
 }

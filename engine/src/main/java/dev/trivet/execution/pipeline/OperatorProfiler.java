@@ -90,6 +90,7 @@ final class OperatorProfiler {
     return switch (metric) {
       case ROW_COUNT -> ignoresRows ? 0 : rowCount.sum();
       case SCANNED_ROW_COUNT -> scanCounters.readRowCount().get();
+      case COMPARED_PAIR_COUNT -> meter.getComparedPairCount();
       case CPU_NANOS -> meter.getCpuNanos() + sinkMeter.getCpuNanos();
       case SINK_CPU_NANOS -> sinkMeter.getCpuNanos();
       case READ_BYTES -> meter.getReadBytes();

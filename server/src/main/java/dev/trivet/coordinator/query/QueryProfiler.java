@@ -39,6 +39,7 @@ final class QueryProfiler {
   private final QueryProgress progress;
   private final long startNanos;
   private final int laneCount;
+  private final boolean storesRows;
   private final Map<Long, Long> tableRowCounts = new HashMap<>();
   private final Map<Integer, Integer> attemptCounts = new HashMap<>();
   private final SortedMap<Integer, FragmentRun> runs = new TreeMap<>();
@@ -67,6 +68,7 @@ final class QueryProfiler {
     this.plan = plan;
     this.startNanos = startNanos;
     progress = request.progress();
+    storesRows = request.target() != null;
     laneCount = workers.stream().mapToInt(WorkerStatus::laneCount).sum();
     planningSeconds = clock.getSecondsSince(startNanos);
     for (Scan scan : Plans.findNodes(request.query().root(), Scan.class)) {
@@ -143,7 +145,14 @@ final class QueryProfiler {
             replanCount,
             discardedReports.stream().mapToDouble(AttemptReports::getOperatorCpuSeconds).sum(),
             List.copyOf(runs.values()));
-    progress.setProfile(plan, statistics, estimator.estimateDoneFraction());
+    // After its plan, a write still seals and commits its rows, which reports no progress.
+    progress.setProfile(
+        plan,
+        statistics,
+        estimator
+            .estimateDoneFraction()
+            .filter(fraction -> fraction < 1 || !storesRows)
+            .orElse(null));
     return statistics;
   }
 

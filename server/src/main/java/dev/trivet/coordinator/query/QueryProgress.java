@@ -37,7 +37,7 @@ public final class QueryProgress {
   private QueryUsage earlierUsage = QueryUsage.NONE;
   private @Nullable Profile costliestEarlierProfile;
   private volatile boolean isConfidential;
-  private volatile double doneFraction;
+  private volatile @Nullable Double doneFraction;
   private volatile CompletableFuture<?> lastUpdate = CompletableFuture.completedFuture(null);
 
   public Phase getPhase() {
@@ -82,7 +82,10 @@ public final class QueryProgress {
     return getProfile().map(Profile::statistics);
   }
 
-  /** Returns the part of the plan's work that is done: see {@link ProgressEstimator}. */
+  /**
+   * Returns the part of the plan's work that is done, if it is known: see {@link
+   * ProgressEstimator}.
+   */
   public Optional<Double> getDoneFraction() {
     return getStatistics().filter(_ -> !isConfidential).map(_ -> doneFraction);
   }
@@ -119,7 +122,7 @@ public final class QueryProgress {
         hasPlanEnded = false;
       }
       planBytes = Math.max(planBytes, newPlanBytes);
-      setProfile(newPlan, null, 0);
+      setProfile(newPlan, null, null);
     }
   }
 
@@ -134,7 +137,8 @@ public final class QueryProgress {
     return QueryUsage.of(plan == null ? null : plan.statistics());
   }
 
-  void setProfile(OptimizedPlan plan, @Nullable QueryStatistics statistics, double fraction) {
+  void setProfile(
+      OptimizedPlan plan, @Nullable QueryStatistics statistics, @Nullable Double fraction) {
     profile = new Profile(plan.withoutPlanner(), statistics);
     doneFraction = fraction;
   }

@@ -12,14 +12,16 @@ import dev.trivet.plan.QueryStatistics.FragmentRun;
 import dev.trivet.plan.TaskLayout;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Computes a query's progress from counted rows, without any time.
  *
- * <p>The unit of work is a value: one column of a row that a scan reads or an operator emits. A
- * scan's remaining rows are known. Any other operator's come from the planner's estimate, which for
- * a streaming operator is limited to what the progress of its input allows.
+ * <p>The unit of work is a value: one column of a row that a scan reads or an operator emits, or
+ * one pair that a join compares. A scan's remaining rows are known. Any other operator's come from
+ * the planner's estimate, which for a streaming operator is limited to what the progress of its
+ * input allows.
  */
 public final class ProgressEstimator {
   /** The rows of a lane that are counted, and may not have passed its pipeline yet. */
@@ -40,6 +42,7 @@ public final class ProgressEstimator {
   private @Nullable RunningAttempt runningAttempt;
   private double doneValueCount;
   private double totalValueCount;
+  private boolean hasUnknownPairCount;
   private int nextScanIndex;
 
   /**
@@ -62,10 +65,11 @@ public final class ProgressEstimator {
     runningAttempt = new RunningAttempt(counters, layout);
   }
 
-  public double estimateDoneFraction() {
+  /** Returns nothing while the remaining pairs of a join cannot be extrapolated. */
+  public Optional<Double> estimateDoneFraction() {
     FragmentRun lastRun = runs.get(plan.plan().fragments().getLast().id());
     if (lastRun != null && lastRun.isCommitted()) {
-      return 1;
+      return Optional.of(1.0);
     }
     for (Fragment fragment : plan.plan().fragments()) {
       FragmentRun run = runs.get(fragment.id());
@@ -73,7 +77,10 @@ public final class ProgressEstimator {
       boolean isCommitted = run != null && run.isCommitted();
       var _ = addOperator(root, isCommitted, run == null || isCommitted ? null : runningAttempt);
     }
-    return Math.min(MAX_UNFINISHED_FRACTION, doneValueCount / Math.max(1, totalValueCount));
+    return hasUnknownPairCount
+        ? Optional.empty()
+        : Optional.of(
+            Math.min(MAX_UNFINISHED_FRACTION, doneValueCount / Math.max(1, totalValueCount)));
   }
 
   /** Adds the work of a tree, and returns the progress of its output. */
@@ -92,6 +99,13 @@ public final class ProgressEstimator {
           scan.columns().size(),
           isFinished);
     }
+    double pairCount = operator.getSum(OperatorMetric.COMPARED_PAIR_COUNT);
+    if (pairCount > 0 && !inputs.isEmpty()) {
+      addPairs(
+          operator,
+          pairCount,
+          isFinished ? new Fraction(1, 1) : findProbeFraction(operator, inputs));
+    }
     double rowCount = operator.getSum(OperatorMetric.ROW_COUNT);
     int columnCount = operator.node().outputs().size();
     // A small input is finished as soon as its only batch has entered an exchange.
@@ -106,6 +120,25 @@ public final class ProgressEstimator {
       return input;
     }
     return addSourceRows(rowCount, operator.estimatedRowCount(), columnCount, isFinished);
+  }
+
+  /** A join that has spilled, or whose input has ended, holds an unknown part of its probe rows. */
+  private static Fraction findProbeFraction(PlanOperator join, List<Fraction> inputs) {
+    return isStreaming(join) && inputs.getFirst().minimum < 1
+        ? inputs.getFirst()
+        : new Fraction(0, 1);
+  }
+
+  /**
+   * The planner has no estimate of the pairs, so they are extrapolated from the {@code probe}
+   * input.
+   */
+  private void addPairs(PlanOperator join, double pairCount, Fraction probe) {
+    // With at most one pair for each probe row, the error is within the probe side's own work.
+    hasUnknownPairCount |=
+        probe.minimum == 0 && pairCount > join.inputs().getFirst().getSum(OperatorMetric.ROW_COUNT);
+    double fraction = (probe.minimum + probe.maximum) / 2;
+    addRows(pairCount, fraction == 0 ? pairCount : pairCount / fraction, 1);
   }
 
   /** Adds rows that are not extrapolated, and returns their progress. */
