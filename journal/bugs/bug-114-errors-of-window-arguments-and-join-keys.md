@@ -29,3 +29,6 @@ subquery's filter above an aggregate or `DISTINCT` removes, since no error is ca
 
 **Open** for the operators that carry no error. `UnneededErrorTest.keyOfAFullJoinRaisesNoErrorOnARowThatALaterJoinRemoves` is the expected failure.
 Its result needs no failing row; whether PostgreSQL raises the error depends on its plan, and was not checked.
+
+**An attempt that is not merged.** The plan after an error can rewrite a `FULL JOIN` to the union of a `LEFT JOIN` and an anti join, which both carry
+errors. That ended the expected failure. Its comparison with PostgreSQL (`FallibleJoinTest`) did not finish in time on an overloaded host.

@@ -11,3 +11,7 @@ and a busy host, scalar subqueries took 16 s at depth 8, and over 30 s at depth 
 A complete one needs plans that are graphs, and was not tried.
 
 **Test.** `UnneededErrorTest.neededErrorOfManySubqueriesKeepsItsSqlState` is an expected failure.
+
+**An attempt that is not merged.** `PlanContext.canCopyJoinInput` can refuse copies once a quarter of the 5,000 operators is used, so that later joins
+emit their undecided pairs themselves. That ended the expected failures of this bug and of bug 72, in 14 s and 5 s on an overloaded host. Its comparison with
+PostgreSQL (`FallibleJoinTest`) did not finish in time.
