@@ -7,8 +7,8 @@
 **Cause.** The rows were only in memory until their batch.
 
 **Fix.** `HistoryJournal` writes the row of each successful DDL statement or grant to the coordinator's disk before the
-reply, and a restart stores what is left. It also records each batch's load before the commit, so that no row is stored
-twice. A batch for each statement was rejected, because DDL would then need two workers and three more catalog entries.
+reply, and a restart stores what is left. It stores no row
+[twice](bug-2760-old-disk-repeats-audit-rows.md). A batch for each statement was rejected, because DDL would then need two workers and three more catalog entries.
 A crash still loses other statements, and DDL that it interrupts between its commit and its reply. The rows are also
 lost with the coordinator's disk, or if that takes over 2 s to write them. The start and end of its transaction were not
 journaled at first ([bug 2685](bug-2685-history-lacks-rollback-after-a-crash.md)).

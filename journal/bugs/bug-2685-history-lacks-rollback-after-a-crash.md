@@ -17,4 +17,4 @@ itself. Such a statement now gets the outcome of the block.
 
 **Test.** `AuditDurabilityTest.blockOfDdlSurvivesAPowerLoss` and `ddlBeforeTheBeginOfItsTransactionGetsItsOutcome`.
 
-**Cost.** Four more syncs on the coordinator for each block with DDL, and two for each batch that has a `BEGIN`.
+**Cost.** Four more syncs on the coordinator for each block with DDL.

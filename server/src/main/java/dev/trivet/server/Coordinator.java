@@ -40,6 +40,7 @@ import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
 import dev.trivet.session.monitoring.HistoryService;
 import dev.trivet.session.monitoring.RackWarnings;
+import dev.trivet.session.statement.DetachedQuery;
 import dev.trivet.web.WebServer;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
@@ -145,7 +146,8 @@ public final class Coordinator implements AutoCloseable {
             sessions.getServices(),
             sessions.getQueryHistory(),
             options.historyInterval(),
-            node.getDisks().getFirst()));
+            node.getDisks().getFirst(),
+            sql -> DetachedQuery.readStoredColumn(sessions, sql)));
     node.setDrainAction(
         () -> {
           sessions.drainSessions();

@@ -55,13 +55,14 @@ public final class Session implements AutoCloseable {
   /** Whether a COMMIT has completed in the request that the client still waits for. */
   private boolean hasCommittedInRequest;
 
-  private final UncommittedRecords uncommittedRecords = new UncommittedRecords();
+  private final UncommittedRecords uncommittedRecords;
 
   Session(SessionState state, int secretKey) {
     this.state = state;
     this.secretKey = secretKey;
     cancellation = new Cancellation(state.manager().getTimer());
     executor = new StatementExecutor(state);
+    uncommittedRecords = new UncommittedRecords(state);
   }
 
   public int getProcessId() {
@@ -402,6 +403,7 @@ public final class Session implements AutoCloseable {
     state.accessLease().beginStatement();
     QueryRecord record = new QueryRecord(state, statement);
     state.activity().recordStatement(state, record.getRedactedText());
+    int initialWriteCount = state.transaction().getWriteCount();
     AtomicReference<Completion> outcome = new AtomicReference<>();
     try {
       runLogged(record, () -> outcome.set(execution.apply(record)));
@@ -419,7 +421,8 @@ public final class Session implements AutoCloseable {
         uncommittedRecords.finishRecords(null);
       }
     }
-    if (completion.awaitsCommit()) {
+    // No rollback undoes a statement that has not written, such as COPY TO.
+    if (completion.awaitsCommit() && state.transaction().getWriteCount() > initialWriteCount) {
       uncommittedRecords.addRecord(record);
     } else if (!isResumed) {
       record.finish(null);

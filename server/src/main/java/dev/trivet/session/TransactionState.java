@@ -96,6 +96,11 @@ public final class TransactionState {
     return status == TransactionStatus.IDLE && open != null && open.writeCount > 0;
   }
 
+  /** Returns how often the open transaction has begun a write. */
+  int getWriteCount() {
+    return open == null ? 0 : open.writeCount;
+  }
+
   /** Opens an implicit transaction if none is open. */
   public void beginStatement() {
     getOpen().statementCount++;

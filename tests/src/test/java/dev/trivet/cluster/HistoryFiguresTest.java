@@ -9,9 +9,11 @@ import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -86,6 +88,56 @@ class HistoryFiguresTest extends ClusterFixture {
           "failed|25P02|0",
           "finished|null|1");
     }
+  }
+
+  @Test
+  void rollbackLeavesTheRowsOfADeliveredCopy() throws SQLException {
+    startCluster(1, 2);
+    try (SqlClient client =
+        new SqlClient(
+            DriverManager.getConnection(cluster.getJdbcUrl() + "&preferQueryMode=simple"))) {
+      // The driver reads all replies, and then rejects the rows of a COPY outside its CopyManager.
+      assertThatThrownBy(
+              () ->
+                  client.execute(
+                      "CREATE TEMP TABLE scratch (a int); COPY (VALUES (1), (2)) TO STDOUT; ROLLBACK"))
+          .hasMessageContaining("CopyManager");
+      waitForRows(
+          client,
+          "SELECT state, row_count FROM system.query_history WHERE query ~ '^ *COPY'",
+          "finished|2");
+    }
+  }
+
+  /** With the long text, the entries exceed the memory that a session may keep for them. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "19000, true"})
+  void rollbackOfManyWritesShowsInTheHistory(int textLength, boolean hasRollbackRow)
+      throws SQLException {
+    startCluster(1, 2);
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getJdbcUrl() + "&preferQueryMode=simple");
+        SqlClient client = new SqlClient(connection)) {
+      client.execute("CREATE TABLE t (name text)");
+      String inserts = "INSERT INTO t VALUES ('%s');".formatted("a".repeat(textLength)).repeat(500);
+      client.assertError("CREATE TABLE u (id int);" + inserts + "SELECT 1 / 0", "22012");
+      waitForRows(
+          client,
+          """
+          SELECT count(*) FILTER (WHERE query ~ '^ *(INSERT|CREATE TABLE u)'),
+            bool_or(command_tag = 'INSERT'), bool_or(command_tag = 'ROLLBACK'),
+            count(*) FILTER (WHERE command_tag = 'CREATE TABLE')
+          FROM system.query_history
+          """,
+          hasRollbackRow ? "501|t|t|1" : "501|f|f|1");
+    }
+  }
+
+  /** A read waits only a limited time for the buffered rows. */
+  private static void waitForRows(SqlClient client, String query, String expectedRow) {
+    InProcessCluster.waitUntil(
+        "the history has " + expectedRow,
+        () -> client.selectRows(query).equals(List.of(expectedRow)));
   }
 
   @Test

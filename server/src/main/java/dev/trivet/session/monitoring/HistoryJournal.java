@@ -15,7 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +28,7 @@ import org.slf4j.LoggerFactory;
 final class HistoryJournal implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryJournal.class);
   private static final String DIRECTORY = "history-journal";
-  private static final String BATCH_FILE = "batch";
   private static final String ENTRY_SUFFIX = ".entry";
-
-  /** The last load that was about to commit with entries of the journal. */
-  private record StoredBatch(long loadId, List<String> fileNames) {}
 
   private final Disk disk;
   private final Duration writeTimeout;
@@ -48,7 +44,9 @@ final class HistoryJournal implements AutoCloseable {
   HistoryJournal(Disk disk, Duration writeTimeout) {
     this.disk = disk;
     this.writeTimeout = writeTimeout;
-    leftoverNames.addAll(disk.list(DIRECTORY));
+    disk.list(DIRECTORY).stream()
+        .filter(name -> name.endsWith(ENTRY_SUFFIX))
+        .forEach(leftoverNames::add);
     writtenNames.addAll(leftoverNames);
   }
 
@@ -68,36 +66,25 @@ final class HistoryJournal implements AutoCloseable {
         });
   }
 
-  /** Records that {@code entries} are stored if the load {@code loadId} commits. */
-  void recordBatch(long loadId, List<HistoryEntry> entries) {
-    List<String> names = listFileNames(entries);
-    if (!names.isEmpty()) {
-      byte[] bytes = Serialization.toBytes(new StoredBatch(loadId, names));
-      awaitChange(() -> disk.replaceFile(resolveName(BATCH_FILE), bytes, new IoAccount()));
-    }
-  }
-
   void deleteEntries(List<HistoryEntry> entries) {
     deleteFiles(listFileNames(entries));
   }
 
   /**
-   * Returns, once, the entries that an earlier process has not stored. Only the thread that writes
-   * the batches calls it, before the first.
+   * Returns, once, the entries of earlier processes that {@code findStored} does not return. The
+   * disk cannot tell which are stored, since it may be an old copy. If {@code findStored} throws, a
+   * later call tries again. Only the thread that writes the batches calls it.
    */
-  List<HistoryEntry> recoverEntries(LongPredicate isLoadCommitted) {
-    if (leftoverNames.stream().noneMatch(name -> name.endsWith(ENTRY_SUFFIX))) {
+  List<HistoryEntry> recoverEntries(UnaryOperator<List<HistoryEntry>> findStored) {
+    if (leftoverNames.isEmpty()) {
       return List.of();
     }
-    for (StoredBatch batch : readFiles(BATCH_FILE, StoredBatch.class)) {
-      if (isLoadCommitted.test(batch.loadId)) {
-        deleteFiles(batch.fileNames);
-        leftoverNames.removeAll(batch.fileNames);
-      }
-    }
-    List<HistoryEntry.Stored> entries = readFiles(ENTRY_SUFFIX, HistoryEntry.Stored.class);
+    List<HistoryEntry> entries = readLeftovers();
+    List<HistoryEntry> stored = findStored.apply(entries);
     leftoverNames.clear();
-    return entries.stream().map(HistoryEntry.Stored::toEntry).toList();
+    deleteEntries(stored);
+    entries.removeAll(Set.copyOf(stored));
+    return entries;
   }
 
   @Override
@@ -105,12 +92,14 @@ final class HistoryJournal implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private <T> List<T> readFiles(String suffix, Class<T> type) {
-    List<T> values = new ArrayList<>();
-    for (String name : leftoverNames.stream().filter(each -> each.endsWith(suffix)).toList()) {
+  private List<HistoryEntry> readLeftovers() {
+    List<HistoryEntry> values = new ArrayList<>();
+    for (String name : leftoverNames) {
       try {
         values.add(
-            Serialization.fromBytes(disk.readFile(resolveName(name), new IoAccount()), type));
+            Serialization.fromBytes(
+                    disk.readFile(resolveName(name), new IoAccount()), HistoryEntry.Stored.class)
+                .toEntry());
       } catch (TrivetException error) {
         Futures.checkInterrupted();
         LOG.warn("Cannot read {}: {}", resolveName(name), error.getMessage());

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a coordinator stores its history entries: periodically, early, or on request. */
@@ -38,16 +39,22 @@ public final class HistoryService implements AutoCloseable {
 
   /**
    * With an {@code interval} of zero, only a request or a filling buffer causes a write, and {@code
-   * disk} gets no entries.
+   * disk} gets no entries. {@code readColumn} returns the one column of a query of all stored
+   * entries.
    */
-  public HistoryService(Services services, QueryHistory history, Duration interval, Disk disk) {
+  public HistoryService(
+      Services services,
+      QueryHistory history,
+      Duration interval,
+      Disk disk,
+      Function<String, List<String>> readColumn) {
     this.interval = interval;
     buffer = history.getBuffer();
     journal = new HistoryJournal(disk, JOURNAL_TIMEOUT);
     if (!interval.isZero()) {
       history.setJournal(journal);
     }
-    writer = new HistoryWriter(services, buffer, journal);
+    writer = new HistoryWriter(services, buffer, journal, readColumn);
     intervalNumber = getIntervalNumber();
     services.transport().register(FlushHistory.class, _ -> awaitWrite());
     task.start();

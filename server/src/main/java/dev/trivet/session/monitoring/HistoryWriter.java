@@ -1,6 +1,7 @@
 package dev.trivet.session.monitoring;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.ObjectProperties;
@@ -19,6 +20,7 @@ import dev.trivet.pgcatalog.PgCatalog;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.session.Services;
+import dev.trivet.storage.table.Groups;
 import dev.trivet.storage.table.StorageMessages.Inventory;
 import dev.trivet.storage.table.StorageMessages.ListInventory;
 import dev.trivet.storage.write.LoadTarget;
@@ -27,17 +29,25 @@ import dev.trivet.storage.write.WriteSummary;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores the entries of a {@link HistoryBuffer} exactly once each. One thread uses it. */
 final class HistoryWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryWriter.class);
+  private static final int MAX_LOOKUP_COUNT = 1000;
+
   private static final int LOAD_BUFFER_BYTES = 1 << 20;
   private static final long MIN_FREE_BYTES = 64 << 20;
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(2);
@@ -48,11 +58,17 @@ final class HistoryWriter {
   private final Services services;
   private final HistoryBuffer buffer;
   private final HistoryJournal journal;
+  private final Function<String, List<String>> readColumn;
 
   /** Set from the start of a commit until its outcome is known. */
   private @Nullable WrittenBatch unresolvedBatch;
 
-  HistoryWriter(Services services, HistoryBuffer buffer, HistoryJournal journal) {
+  HistoryWriter(
+      Services services,
+      HistoryBuffer buffer,
+      HistoryJournal journal,
+      Function<String, List<String>> readColumn) {
+    this.readColumn = readColumn;
     this.services = services;
     this.buffer = buffer;
     this.journal = journal;
@@ -62,7 +78,7 @@ final class HistoryWriter {
    * Drops expired tables, and stores all entries in one commit. If it throws, they stay buffered.
    */
   void writeBatch() {
-    journal.recoverEntries(this::resolveLoad).forEach(entry -> buffer.addEntry(entry, true));
+    recoverEntries();
     resolveBatch();
     dropExpiredTables();
     List<HistoryEntry> entries = buffer.peekEntries();
@@ -72,6 +88,54 @@ final class HistoryWriter {
         loadEntries(tables, entries);
       }
       removeEntries(entries);
+    }
+  }
+
+  /** A history that cannot be read, as after the loss of rows, must still take new entries. */
+  private void recoverEntries() {
+    try {
+      journal
+          .recoverEntries(this::findStoredEntries)
+          .forEach(entry -> buffer.addEntry(entry, true));
+    } catch (TrivetException error) {
+      Futures.checkInterrupted();
+      LOG.warn("The history's journal will be recovered later: {}", error.getMessage());
+    }
+  }
+
+  /** After the abort, no batch of an earlier process can still commit. */
+  private List<HistoryEntry> findStoredEntries(List<HistoryEntry> entries) {
+    services.catalog().commitChanges(List.of(new Change.AbortLoads(listRunningBatches())));
+    // An id alone can repeat after the clock was set back.
+    Set<String> storedKeys = new HashSet<>();
+    for (List<HistoryEntry> group : Groups.cutByWeight(entries, _ -> 1, MAX_LOOKUP_COUNT)) {
+      storedKeys.addAll(
+          readColumn.apply(
+              """
+      SELECT query_id || ' ' || (extract(epoch FROM start_time) * 1000000)::bigint
+      FROM system.query_history WHERE query_id IN (%s)
+      """
+                  .formatted(
+                      group.stream()
+                          .map(entry -> Long.toString(entry.status().id()))
+                          .collect(Collectors.joining(", ")))));
+    }
+    return entries.stream()
+        .filter(
+            entry -> storedKeys.contains(entry.status().id() + " " + entry.status().startMicros()))
+        .toList();
+  }
+
+  private List<Long> listRunningBatches() {
+    try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
+      CatalogState state = snapshot.getState();
+      List<Long> tableIds =
+          HistoryTables.of(state, getRetentionTime()).tables().stream().map(Table::id).toList();
+      return state.runningLoads().values().stream()
+          .filter(load -> load.coordinatorId().equals(services.transport().getNodeId()))
+          .filter(load -> tableIds.contains(load.tableId()) && !load.compaction())
+          .map(LoadRecord::loadId)
+          .toList();
     }
   }
 
@@ -163,7 +227,6 @@ final class HistoryWriter {
             loadIds.add(load.getTarget().loadId());
           });
       // The first series is the last whose table, and with it the load's record, is dropped.
-      journal.recordBatch(loadIds.getFirst(), entries);
       unresolvedBatch = new WrittenBatch(loadIds.getFirst(), entries);
       transaction.commit();
       unresolvedBatch = null;

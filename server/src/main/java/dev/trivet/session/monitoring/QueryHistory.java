@@ -57,7 +57,7 @@ public final class QueryHistory {
   }
 
   /** {@code endsAuditedBlock} marks the COMMIT or ROLLBACK of a block with DDL or grants. */
-  HistoryEntry recordStatement(
+  HistoryEntry createEntry(
       QueryStatus status,
       Origin origin,
       @Nullable String tag,
@@ -79,21 +79,22 @@ public final class QueryHistory {
     // The size limit does not delete such a row, so it must be small.
     boolean isShortened = series == HistorySeries.AUDIT && !fitsQuota;
     boolean storesPlan = keepsPlan && !isShortened;
-    HistoryEntry entry =
-        new HistoryEntry(
-            isShortened ? status.withText(shortenText(status.text())) : status,
-            origin,
-            tag,
-            sqlState,
-            hasPlan ? QueryMeasurements.summarizeAsync(progress, storesPlan) : null,
-            storesPlan,
-            series,
-            needsJournal);
-    if (needsJournal) {
+    return new HistoryEntry(
+        isShortened ? status.withText(shortenText(status.text())) : status,
+        origin,
+        tag,
+        sqlState,
+        hasPlan ? QueryMeasurements.summarizeAsync(progress, storesPlan) : null,
+        storesPlan,
+        series,
+        needsJournal);
+  }
+
+  void addEntry(HistoryEntry entry) {
+    if (entry.needsJournal()) {
       writeToJournal(entry, () -> true);
     }
-    buffer.addEntry(entry, series == HistorySeries.AUDIT);
-    return entry;
+    buffer.addEntry(entry, entry.series() == HistorySeries.AUDIT);
   }
 
   /** Makes the entry of a BEGIN as durable as that of DDL, unless a batch has stored it. */

@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a statement, which other threads may observe and cancel. */
@@ -224,7 +225,20 @@ public final class QueryRecord {
     rowCount = newRowCount;
   }
 
+  public boolean isAudited() {
+    return isAudited;
+  }
+
   public void finish(@Nullable TrivetException error) {
+    finish(error, history::addEntry);
+  }
+
+  /** Ends the record as a success, but leaves the outcome in the history to the caller. */
+  public PendingEntry finishWithoutOutcome() {
+    return new PendingEntry(history, finish(null, _ -> {}));
+  }
+
+  private HistoryEntry finish(@Nullable TrivetException error, Consumer<HistoryEntry> sink) {
     markEnded();
     if (error == null) {
       outcome = new Outcome(State.FINISHED, null);
@@ -253,7 +267,7 @@ public final class QueryRecord {
       block.auditBlock(history);
     }
     HistoryEntry entry =
-        history.recordStatement(
+        history.createEntry(
             createStatus(id == 0 ? log.createId() : id, getRedactedText()),
             origin,
             error == null ? tag : null,
@@ -261,6 +275,7 @@ public final class QueryRecord {
             progress,
             isAudited,
             block != null && endsBlock && block.isAudited());
+    sink.accept(entry);
     if (block != null) {
       block.recordEntry(entry);
       block = null;
@@ -272,6 +287,7 @@ public final class QueryRecord {
       dropPlan();
     }
     log.endRecord(this);
+    return entry;
   }
 
   /** A query is published before it is bound, and binding fails with an SQLSTATE of class 42. */

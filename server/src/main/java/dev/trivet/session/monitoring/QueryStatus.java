@@ -40,6 +40,23 @@ public record QueryStatus(
         error);
   }
 
+  QueryStatus withFailure(long newRowCount, String newError) {
+    return new QueryStatus(
+        id,
+        coordinatorId,
+        processId,
+        user,
+        QueryRecord.State.FAILED.toString(),
+        startMicros,
+        elapsedSeconds,
+        predictedSeconds,
+        doneFraction,
+        newRowCount,
+        resultCache,
+        text,
+        newError);
+  }
+
   /** Returns the row of {@code system.queries}. */
   CatalogRow createRow() {
     return new CatalogRow()

@@ -6,6 +6,8 @@ import dev.trivet.catalog.Table;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.io.Futures;
+import dev.trivet.io.IoAccount;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.session.Services;
 import dev.trivet.storage.table.StorageMessages.RecordHistory;
@@ -13,7 +15,9 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
@@ -138,6 +142,34 @@ class AuditDurabilityTest {
             + " ORDER BY start_time",
         "failed",
         "finished");
+  }
+
+  @Test
+  void oldDiskStoresNoRowTwice() throws SQLException {
+    Disk disk = cluster.getNode(COORDINATOR).getDisks().getFirst();
+    Map<String, byte[]> oldFiles = new HashMap<>();
+    try (HistoryJournal _ = attachJournal()) {
+      executeSql(GRANT);
+      for (String name : disk.list("history-journal")) {
+        String path = "history-journal/" + name;
+        oldFiles.put(path, disk.readFile(path, new IoAccount()));
+      }
+      assertHistoryHas(GRANTS, GRANT);
+      executeSql("GRANT UPDATE ON orders TO ann");
+      assertHistoryHas(GRANTS + " ORDER BY 1", GRANT, "GRANT UPDATE ON orders TO ann");
+      cluster.killNode(COORDINATOR);
+    }
+    Disk restored = new Disk(disk.getRoot());
+    restored.deleteDirectory("history-journal");
+    oldFiles.forEach((path, bytes) -> restored.replaceFile(path, bytes, new IoAccount()));
+
+    startCoordinator();
+    executeSql("GRANT INSERT ON orders TO ann");
+    assertHistoryHas(
+        GRANTS + " ORDER BY 1",
+        "GRANT INSERT ON orders TO ann",
+        GRANT,
+        "GRANT UPDATE ON orders TO ann");
   }
 
   @Test
