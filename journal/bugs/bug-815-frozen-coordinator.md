@@ -15,5 +15,17 @@ The URL of `status --json` is unchanged, because programs append their own param
 
 **Test.** `FrozenCoordinatorTest` stops a real process. The keepalives and the pgjdbc URL in the docs have no test.
 
-**Open.** `FrozenCoordinatorTest.statementTimeoutEndsTheWaitForAFrozenCoordinator` is the expected failure for the limit. Only another process on the
-coordinator's machine could close its sockets, by killing it. That was not tried.
+**Open.** `FrozenCoordinatorTest.statementTimeoutEndsTheWaitForAFrozenCoordinator` is the expected failure for the limit.
+
+**Why no fix meets the timeout.** libpq waits until the socket has data or is closed. The frozen process's kernel acknowledges the request and
+each keepalive, so nothing on the network or on another node can end that wait. Something on the coordinator's machine must close the socket.
+
+| Option | Result |
+|---|---|
+| A second process that kills the coordinator, or holds its sockets and shuts them down | A frozen container freezes it too. |
+| A POSIX timer that sends `SIGKILL`, and that the coordinator keeps postponing | It works on a prototype server outside Trivet: with 3 s, the client of the stopped process got a reset after 2.8 s. |
+
+The timer must be armed before the freeze, and so before the statement is sent. To honor a `statement_timeout` of 1 s, it must kill the coordinator
+at every pause of 3 s, such as a garbage collection or an overloaded host. That ends all its sessions, and a second such pause
+[stops SQL](../../docs/guarantees.md#what-a-coordinators-restart-costs). A timer of minutes would honor only long timeouts, and would kill all
+coordinators of a paused host together. So neither was adopted.
