@@ -135,6 +135,8 @@ final class CatalogEditor {
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
       case Change.SkipLoad skip -> skippedLabel = skip.label();
       case Change.RestoreLabels restore -> restoreLabels(restore);
+      case Change.SetTableOrigin set ->
+          putTable(getTable(tables, set.tableId()).withOrigin(set.origin()));
       case Change.VerifyLabel verify -> verifyLabel(verify);
       case Change.CommitLoads commit -> commitLoads(commit);
       case Change.MoveReplicas move -> moveReplicas(move);

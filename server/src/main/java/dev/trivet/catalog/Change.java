@@ -110,6 +110,9 @@ public sealed interface Change {
   /** Commits labels of a backup. One that the same load has committed here gains its tables. */
   record RestoreLabels(Map<String, CatalogState.LabelCommit> labels) implements Change {}
 
+  /** Follows the loads that restore a table. See {@link Table#origin}. */
+  record SetTableOrigin(long tableId, TableWatermark origin) implements Change {}
+
   /** Stands for a load that was not written because an earlier entry has committed its label. */
   record SkipLoad(String label) implements Change {}
 

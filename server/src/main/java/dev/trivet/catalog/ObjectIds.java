@@ -33,6 +33,12 @@ public final class ObjectIds {
     return RANDOM.nextLong(1, Long.MAX_VALUE);
   }
 
+  /** Returns a new id that almost certainly has the same order among other ids as {@code id}. */
+  static long createIdNear(long id) {
+    long nearId = id + RANDOM.nextLong(1, 1L << 40);
+    return id > 0 && nearId > 0 && nearId < Long.MAX_VALUE ? nearId : createId();
+  }
+
   /**
    * Returns {@code storedId}, or for an object that was stored without one a hash of its name. All
    * coordinators thus agree, whichever snapshot they replay the log from.

@@ -115,6 +115,15 @@ public final class RestorePlan {
     return labelChanges;
   }
 
+  /** Returns the changes that let a label recognize the added tables as the sources of its rows. */
+  public List<Change> createOriginChanges() {
+    return backup.tables().values().stream()
+        .filter(table -> newIds.containsKey(table.id()))
+        .<Change>map(
+            table -> new Change.SetTableOrigin(getNewId(table.id()), table.getOriginalWatermark()))
+        .toList();
+  }
+
   public long getNewId(long backupId) {
     return Objects.requireNonNull(newIds.get(backupId));
   }
@@ -140,7 +149,10 @@ public final class RestorePlan {
 
   private void addSchema(Schema schema) {
     Optional<Long> existingId = target.database().findSchema(schema.name()).map(Schema::id);
-    if (newIds.putIfAbsent(schema.id(), existingId.orElseGet(ObjectIds::createId)) == null
+    // The source hash of a label depends on the order of the schemas' ids.
+    if (newIds.putIfAbsent(
+                schema.id(), existingId.orElseGet(() -> ObjectIds.createIdNear(schema.id())))
+            == null
         && existingId.isEmpty()) {
       addEdit(
           new ObjectEdit.CreateSchema(

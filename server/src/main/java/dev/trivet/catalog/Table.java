@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     not; 0 in a snapshot of format 1 or 2
  * @param alterationCount how often the name, the layout or the constraints have changed
  * @param materialization null unless this is a materialized view
+ * @param origin the table in the backup from which this one was restored, until its rows or its
+ *     definition change
  */
 public record Table(
     long id,
@@ -37,7 +39,8 @@ public record Table(
     long alterationCount,
     ObjectProperties properties,
     @Nullable Materialization materialization,
-    AppendLog appendLog)
+    AppendLog appendLog,
+    @Nullable TableWatermark origin)
     implements StoredRelation {
   public Table {
     // Snapshots of formats 1 to 3 have none.
@@ -45,6 +48,33 @@ public record Table(
     // Snapshots of formats 1 to 5 have none.
     properties = Objects.requireNonNullElse(properties, ObjectProperties.LEGACY);
     appendLog = Objects.requireNonNullElse(appendLog, AppendLog.EMPTY);
+  }
+
+  public Table(
+      long id,
+      String name,
+      TableLayout layout,
+      List<StoredLoad> loads,
+      List<StoredLoad> deletionLoads,
+      TableStatistics statistics,
+      long rowsVersion,
+      long alterationCount,
+      ObjectProperties properties,
+      @Nullable Materialization materialization,
+      AppendLog appendLog) {
+    this(
+        id,
+        name,
+        layout,
+        loads,
+        deletionLoads,
+        statistics,
+        rowsVersion,
+        alterationCount,
+        properties,
+        materialization,
+        appendLog,
+        null);
   }
 
   public static Table createEmpty(long id, String name, TableLayout layout) {
@@ -59,7 +89,8 @@ public record Table(
         0,
         ObjectProperties.LEGACY,
         null,
-        AppendLog.EMPTY);
+        AppendLog.EMPTY,
+        null);
   }
 
   @Override
@@ -95,7 +126,8 @@ public record Table(
         alterationCount,
         newProperties,
         materialization,
-        appendLog);
+        appendLog,
+        origin);
   }
 
   @Override
@@ -105,6 +137,29 @@ public record Table(
 
   public TableConstraints getConstraints() {
     return Objects.requireNonNullElse(properties.constraints(), TableConstraints.NONE);
+  }
+
+  /** Returns what identifies these rows and this definition, also after a restore. */
+  public TableWatermark getOriginalWatermark() {
+    return origin == null
+        ? new TableWatermark(id, rowsVersion, alterationCount, getRowCount())
+        : origin;
+  }
+
+  Table withOrigin(TableWatermark newOrigin) {
+    return new Table(
+        id,
+        name,
+        layout,
+        loads,
+        deletionLoads,
+        statistics,
+        rowsVersion,
+        alterationCount,
+        properties,
+        materialization,
+        appendLog,
+        newOrigin);
   }
 
   Table withConstraints(TableConstraints constraints) {
@@ -148,7 +203,8 @@ public record Table(
         alterationCount,
         properties,
         materialization,
-        appendLog);
+        appendLog,
+        origin);
   }
 
   /** Returns this table with {@code mapper}, which keeps ids and rows, applied to every load. */
@@ -192,7 +248,8 @@ public record Table(
         alterationCount,
         properties,
         materialization,
-        newLog);
+        newLog,
+        origin);
   }
 
   Table withMaterialization(Materialization newMaterialization) {
@@ -207,7 +264,8 @@ public record Table(
         alterationCount,
         properties,
         newMaterialization,
-        appendLog);
+        appendLog,
+        origin);
   }
 
   Table withRowsVersion(long version) {
@@ -222,7 +280,8 @@ public record Table(
         alterationCount,
         properties,
         materialization,
-        appendLog);
+        appendLog,
+        null);
   }
 
   /** Returns this table with those of {@code candidates} that its loads refer to. */
@@ -244,7 +303,8 @@ public record Table(
         alterationCount,
         properties,
         materialization,
-        appendLog);
+        appendLog,
+        origin);
   }
 
   Table withDefinition(String newName, TableLayout newLayout) {
@@ -259,6 +319,7 @@ public record Table(
         alterationCount + 1,
         properties,
         materialization,
-        appendLog);
+        appendLog,
+        null);
   }
 }

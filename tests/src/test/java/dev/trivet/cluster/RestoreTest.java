@@ -161,6 +161,29 @@ class RestoreTest extends ModelFixture {
   }
 
   @Test
+  void skipsAVolatileRetryOnlyWhileItsRestoredSourcesAreUnchanged() throws SQLException {
+    String retry =
+        "SET trivet.load_label = 'monday'; INSERT INTO facts SELECT id, clock_timestamp() FROM"
+            + " stage, a.t, b.t, c.t, d.v; RESET trivet.load_label";
+    executeSql(
+        "CREATE TABLE stage AS SELECT 1 AS id; CREATE TABLE facts (id int, loaded timestamptz)");
+    for (String name : List.of("a", "b", "c", "d")) {
+      executeSql("CREATE SCHEMA %1$s; CREATE TABLE %1$s.t AS SELECT 1 AS %1$s".formatted(name));
+    }
+    executeSql("CREATE VIEW d.v AS TABLE d.t");
+    executeSql(retry);
+    checkInNewCluster(
+        target -> {
+          target.execute(createCall("restore"));
+          target.execute(retry);
+          target.execute("DROP SCHEMA a, b, c, d CASCADE; DROP TABLE stage, facts");
+          target.execute(createCall("restore") + "; TRUNCATE stage; INSERT INTO stage VALUES (2)");
+          target.assertError(retry, "42710");
+          target.assertRows("SELECT id FROM facts", "1");
+        });
+  }
+
+  @Test
   void withdrawsARestoredLabelThatTheTargetHasUsedToo() throws SQLException {
     executeSql("CREATE TABLE t AS SELECT 0 AS id");
     executeSql(createLoad("monday", "t", 1));

@@ -48,6 +48,7 @@ public final class ObjectChanges {
   /** Follows the restore's loads, so that those do not carry the labels in their snapshots. */
   public void restoreLabels(RestorePlan plan) {
     transaction.stageChanges(plan.createLabelChanges());
+    transaction.stageChanges(plan.createOriginChanges());
   }
 
   public void undropTable(Table table, long schemaId, long ownerId, int withdrawnLabelCount) {

@@ -3,6 +3,7 @@ package dev.trivet.session.statement;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
+import dev.trivet.catalog.TableWatermark;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.io.message.Serialization;
@@ -47,9 +48,12 @@ final class SourceHash {
   /** Committed labels store the hash, so this text is part of the catalog format. */
   private static String describeRelation(StoredRelation relation, CatalogState state) {
     return switch (relation) {
-      case Table table ->
-          List.of(table.id(), table.rowsVersion(), table.alterationCount(), table.layout())
-              .toString();
+      case Table table -> {
+        TableWatermark origin = table.getOriginalWatermark();
+        yield List.of(
+                origin.tableId(), origin.rowsVersion(), origin.alterationCount(), table.layout())
+            .toString();
+      }
       case View view ->
           "View[name=%s, sql=%s, columnNames=%s, dependencies=%s, timeZone=%s, visibleColumnCounts=%s]%s"
               .formatted(
