@@ -261,6 +261,9 @@ public final class Session implements AutoCloseable {
    * the whole request, so after a COMMIT it must not say that nothing was applied.
    */
   public TrivetException explainDisconnect(TrivetException fatal) {
+    if (state.activity().hasJustExported() && fatal.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
+      return createLateExportError(fatal);
+    }
     return hasCommittedInRequest && fatal.getSqlState() == SqlState.ADMIN_SHUTDOWN
         ? new TrivetException(
             SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
@@ -272,6 +275,7 @@ public final class Session implements AutoCloseable {
   /** Records that the session waits for its client's next request. */
   public void markIdle() {
     hasCommittedInRequest = false;
+    state.activity().setJustExported(false);
     state.activity().recordIdleState(state);
   }
 
@@ -314,12 +318,25 @@ public final class Session implements AutoCloseable {
     return state.login().findRevocation(state.getServices().catalog().getLocalState()).isEmpty();
   }
 
+  /** Any other SQLSTATE would tell the client that the export has deleted its files. */
+  private static TrivetException createLateExportError(TrivetException cause) {
+    return new TrivetException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        cause.getMessage() + ", after the export had completed: its files and _SUCCESS remain",
+        cause);
+  }
+
   private void runCancellable(Runnable action) {
     long startNanos = System.nanoTime();
     beganWithAccess = hasAccess();
     try {
       cancellation.runStatement(state.settings().getStatementTimeout(), usedTime, action);
     } catch (TrivetException error) {
+      if (state.activity().hasJustExported()
+          && (error.getSqlState() == SqlState.QUERY_CANCELED
+              || error.getSqlState() == SqlState.ADMIN_SHUTDOWN)) {
+        throw createLateExportError(error);
+      }
       if (error.getSqlState() == SqlState.QUERY_CANCELED) {
         // A revocation cancels the statement, and its error names the cause.
         state.checkLocalAccess();
@@ -400,6 +417,7 @@ public final class Session implements AutoCloseable {
       usedTime = Duration.ZERO;
     }
     hasExecuted = true;
+    state.activity().setJustExported(false);
     state.accessLease().beginStatement();
     QueryRecord record = new QueryRecord(state, statement);
     state.activity().recordStatement(state, record.getRedactedText());

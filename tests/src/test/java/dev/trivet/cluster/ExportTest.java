@@ -7,6 +7,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.external.StoreLocation;
 import dev.trivet.pgwire.Programs;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.table.StorageMessages.ConfirmLoad;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,6 +116,42 @@ class ExportTest extends ExportFixture {
         destination);
     runCommand(0, "load", "--create", "days", destination);
     getClient().assertRows("TABLE days", "2024-02-01");
+  }
+
+  /** The commit of the INSERT keeps the statement running after the files are complete. */
+  @Test
+  void cancellationAfterTheLastStepIsNoDefiniteError() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    executeSql("CREATE TABLE export_log (id int)");
+    StoreLocation location = locateDirectory("late");
+    CompletableFuture<Void> hasEnded = new CompletableFuture<>();
+    try (Statement statement = getClient().connection().createStatement()) {
+      FutureTask<Boolean> cancellation =
+          new FutureTask<>(
+              () -> {
+                statement.cancel();
+                return true;
+              });
+      cluster
+          .getNode("worker-0")
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof ConfirmLoad
+                    && location.openStore().findSize("_SUCCESS").isPresent()) {
+                  cancellation.run();
+                  hasEnded.join();
+                }
+              });
+      SqlClient.assertFailure(
+          () ->
+              statement.execute(
+                  "INSERT INTO export_log VALUES (1); " + createCall(location, "SELECT 1")),
+          "08007");
+    } finally {
+      hasEnded.complete(null);
+    }
+    assertComplete(location, "1|1");
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
@@ -144,6 +145,28 @@ class WriteAvailabilityTest extends LoadFixture {
       client.execute("INSERT INTO source SELECT id, '' FROM generate_series(1, 1000) id");
       client.execute("UPDATE source SET id = 1");
       client.assertRows("SELECT count(*), sum(id) FROM source", "101000|101000");
+    }
+  }
+
+  /** The writer is that of {@code trivet load}, which has no failure check. */
+  @Test
+  void clientWriterOmitsAFailedWorkerWithoutATimeout() {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      Load load = transaction.beginLoad(tableId, null);
+      LoadWriter writer =
+          LoadWriter.createForClient(
+              cluster.getNode(COORDINATOR).getTransport(), load.getTarget(), 1 << 20);
+      writer.accept(new Batch(ROWS_PER_LOAD, new LongVector(getRows(0), null)));
+      cluster.partitionNodes(Set.of(VICTIM));
+      waitUntil("the worker has failed", () -> !getMembership().isUp(VICTIM));
+      writer.finish();
+      ExpectedFailure.assertBugShows(
+          2781,
+          "no reply within|is unreachable: ",
+          () ->
+              assertThat(writer.getSummary().failedNodes())
+                  .containsEntry(VICTIM, "node worker-1 is unreachable"));
     }
   }
 

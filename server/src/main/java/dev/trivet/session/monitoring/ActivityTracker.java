@@ -19,6 +19,7 @@ public final class ActivityTracker {
   private @Nullable Long queryStartMicros;
   private String query = "";
   private volatile @Nullable SessionActivity activity;
+  private volatile boolean hasJustExported;
 
   /** Returns nothing until the login has ended. */
   public Optional<SessionActivity> findActivity() {
@@ -74,5 +75,14 @@ public final class ActivityTracker {
 
   private static long toMicros(Instant time) {
     return ChronoUnit.MICROS.between(Instant.EPOCH, time);
+  }
+
+  /** Returns whether the request's latest statement has published files that no failure deletes. */
+  public boolean hasJustExported() {
+    return hasJustExported;
+  }
+
+  public void setJustExported(boolean value) {
+    hasJustExported = value;
   }
 }

@@ -65,6 +65,7 @@ record ExportHandler(Statement.Call call) implements StatementHandler {
                 .orElseGet(() -> uploadResult(result, target, context.getSession().memory()));
       }
       committer.commitFiles(files);
+      context.getSession().activity().setJustExported(true);
     }
     record.setRowCount(files.rowCount());
     return Result.ofStrings(
