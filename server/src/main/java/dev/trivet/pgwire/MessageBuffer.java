@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -65,8 +66,18 @@ final class MessageBuffer {
   }
 
   /** Sends the complete messages and closes the connection, without waiting for the client. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a failed close.
   void close() {
+    try {
+      channel.eventLoop().execute(this::writeAndClose);
+    } catch (RejectedExecutionException _) {
+      // The event loop has closed the channel at its shutdown.
+      buffer.release();
+    }
+  }
+
+  /** Runs on the event loop, which therefore cannot terminate between these steps. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a failed close.
+  private void writeAndClose() {
     channel
         .writeAndFlush(buffer.writerIndex(completeBytes))
         .addListener(ChannelFutureListener.CLOSE);
