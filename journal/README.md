@@ -173,5 +173,5 @@ open ones are in the [known issues](../README.md#known-issues).
 - [The differential tester](differential-tester.md)
 - [Generating expressions for the differential tester](expression-generator.md)
 - [Are the replaced tests as strict?](replaced-tests.md)
-- [Promises that became weaker between 259d100 and 4b242d6e](weakened-promises.md)
+- [Promises that became weaker](weakened-promises.md)
 - [The bugs that a3b67e70 fixed or named](unreleased-work.md)
