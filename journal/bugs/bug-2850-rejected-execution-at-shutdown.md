@@ -11,4 +11,4 @@ and Netty could not submit that listener to the terminated loop.
 
 **Test.** `MessageBufferTest.closeAfterTheShutdownOfTheEventLoopLogsNoError` fails without the fix.
 
-**Cost.** None.
+**Cost.** None. The node transport can still log such a line, if it dials or accepts a connection at the instant of its shutdown.

@@ -15,12 +15,16 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Compares each materialized view with its query, as that ran in the snapshot of the refresh. */
 @WithoutRetention
 class MaterializedViewTest extends LoadFixture {
   private static final int STEP_COUNT = Integer.getInteger("trivet.stepCount", 30);
   private static final long SEED = Long.getLong("trivet.seed", 1);
+
+  /** The interrupt of a {@link Timeout} does not end a read from a socket. */
+  private static final int REPLY_TIMEOUT_MILLIS = 60_000;
 
   private static final List<String> QUERIES =
       List.of(
@@ -68,7 +72,12 @@ class MaterializedViewTest extends LoadFixture {
   private int nextId;
   private int addedColumnCount;
 
+  /**
+   * The time of its thousands of statements depends on the host, so {@link #REPLY_TIMEOUT_MILLIS}
+   * detects a hang.
+   */
   @Test
+  @Timeout(900)
   void refreshEqualsTheQueryUnderChangesAndFaults() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(3));
     try (SqlClient client = openSession()) {
@@ -326,6 +335,7 @@ class MaterializedViewTest extends LoadFixture {
 
   private SqlClient openSession(String coordinatorId) throws SQLException {
     SqlClient client = new SqlClient(cluster.connect(coordinatorId));
+    client.connection().setNetworkTimeout(Runnable::run, REPLY_TIMEOUT_MILLIS);
     client.execute("SET trivet.result_cache = on");
     return client;
   }

@@ -30,31 +30,6 @@ class DiskQueueTest {
   private static final int FILE_BYTES = 12 << 20;
   private static final int HALF_BYTES = FILE_BYTES / 2;
 
-  /** Skips over sleeps, and can hold the disk's thread while a test queues its requests. */
-  private static final class SkippingClock implements Clock {
-    final AtomicLong nowNanos = new AtomicLong();
-    volatile CompletableFuture<Void> resumption = CompletableFuture.completedFuture(null);
-
-    @Override
-    public long getNanoTime() {
-      if (Thread.currentThread().getName().equals("disk-io")) {
-        resumption.join();
-      }
-      return nowNanos.get();
-    }
-
-    @Override
-    public long getEpochMillis() {
-      return nowNanos.get() / 1_000_000;
-    }
-
-    @Override
-    public void schedule(long delayNanos, Runnable task) {
-      nowNanos.addAndGet(delayNanos);
-      task.run();
-    }
-  }
-
   private final SkippingClock clock = new SkippingClock();
   private final IoAccount account = new IoAccount();
   private final Random random = new Random(1);

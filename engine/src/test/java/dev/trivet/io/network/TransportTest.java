@@ -17,6 +17,7 @@ import dev.trivet.io.control.IoControl;
 import dev.trivet.io.control.NodeRates;
 import dev.trivet.io.control.RateCalibrator;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.SkippingClock;
 import dev.trivet.io.message.Deduplicator;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Reply;
@@ -310,7 +311,7 @@ public class TransportTest {
     Clock clock = Clock.getSystemClock();
     Transport node = network.addNode("node", new Link(clock, 9_600_000));
     var _ = new RateCalibrator(server, List.of(), clock, 1);
-    List<Disk> disks = List.of(new Disk(directory, clock, 1_600_000, 1600));
+    List<Disk> disks = List.of(new Disk(directory, new SkippingClock(), 1_600_000, 1600));
     NodeRates rates = new RateCalibrator(node, disks, clock, 1).measureRates("server");
     assertThat(rates.getTotalDiskBytesPerSecond()).isCloseTo(1_600_000, withinPercentage(5));
     assertThat(rates.linkBytesPerSecond()).isCloseTo(9_600_000, withinPercentage(5));
