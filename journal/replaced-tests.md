@@ -145,3 +145,37 @@ Only `DiskFailureTest` requires less than before.
 `queryEndsAfterTwoCrashesOfWorkersThatReturn` has the same input, and still checks the SQLSTATE.
 Since the fix of bug 2308, also the reviewer's, `repeatableSampleIsEqualOnEveryPlanAndReplica` has the same assertions, but no longer depends on row addresses.
 Only the samples without `REPEATABLE` in its class do. Another model read both changes, and found them as strict.
+
+## Tests that changed after be916987
+
+A model-labelled review by a model that wrote none of these changes, of every test file that lost lines up to 57fca652. It did no mutation testing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LegacyLoadComparisonTest`, three methods | c8ba3ab5 declared the partner's files, since it now needs evidence. | Two had lost their undeclared input. It is restored, and the examined worker has its old verdict. |
+| `LegacyDirectoryTest.equalLoads…` | It formats the partner too. | As strict for the files that must be kept. `workerWhoseReplicaIsLost…` has an undeclared partner. |
+| `SubstituteSpaceTest`, `LeaseOverlapTest`, `SuccessorClockTest`, `OpenBugTest.loadOutlastsARollingRestart` | Tests on a cluster replace these expected failures. | Stricter. `successorsCommitOnlyAfter…` cannot detect its bug on a host that takes over 7 s to start a cluster. |
+| `ReplacedPairTest.oldPairRefusesADroppedUser` | The expected failure now has a superuser. | Stricter: the old user must be refused. |
+| `CoordinatorWatchdogTest` | A reply that never ends replaces an expected failure on elapsed time. | It shows the same bug without a clock. |
+| `DefaultDifferenceTest.dropDefault…` | It asserts the written order of actions, not PostgreSQL's error. | Not fixed: that order is a documented feature. |
+| `OpenBugTest.progressOfAnUpdate…` | The progress must be NULL, not below 1. | It excludes the false 100%, and requires no figure. |
+| `ScriptTesterTest` | The exempt names are those of `FunctionRegistry`. | As strict: no statement can call them. |
+| `AuditDurabilityTest`, `DocumentedDifferenceTest`, `EmptiedWorkerTest`, `LabelChecksumTest`, `LoadCancelTest`, `MoveSpaceTest`, `WriteAvailabilityTest` | Expected failures became assertions, most with more cases. | Stricter |
+| The others | New cases, arguments or helper methods | As strict |
+
+## Earlier changes, reviewed again
+
+By the same model, which wrote only the restorations.
+
+| Test | Suspected loss | Result |
+|---|---|---|
+| `queryWithDefaultSettingsResumesFromADiskBoundary` | The kill preceded the last fragment. | Restored: a second case kills the worker once that fragment has sent 20 kB, behind a stalled link. |
+| `LowFreeSpaceTest.rewriteThatDoesNotFit…` | It would miss an extra file. | Restored. More free bytes only make a premature rewrite likelier. |
+| `MoveSpaceTest` | Only files of bounded size | Restored with the fix of bug 1411 |
+| `LinkCalibratorTest` | 2.4 GB, not 1.3 GB | As strict: each limit fails on one sample more than the calibrator's maximum. |
+| `MemoryPreemptionTest.loadCompletes…` | It repeats its load. | As strict for the promise: each load must succeed, and one that needed a preemption and got none would time out. |
+| `DistributionTest`, `WebPageTest` | They disable remote lookups and uneven shares. | As strict: the assertions are the same, and the settings keep the plan that they examine. |
+| `FallibleJoinTest` | One seed, and 2% needless errors | Seeds 101 and 103 have no wrong result and no 54001 in 500 statements each. They have 16 and 10 needless errors, so 101 exceeds the 2%. That is [bug 114](bugs/bug-114-errors-of-window-arguments-and-join-keys.md). |
+
+The replacements for bugs [2851](bugs/bug-2851-carrier-test-stops-its-detector.md), [2852](bugs/bug-2852-view-test-timed-the-host.md) and
+[98](bugs/bug-098-tests-likeliest-to-flake.md) are this model's own.

@@ -69,8 +69,10 @@ class LowFreeSpaceTest {
   @ValueSource(booleans = {true, false})
   void rewriteThatDoesNotFitRunsOnceItFits(boolean hasHoles) throws IOException {
     List<Path> oldParts = cluster.listFiles("a");
-    deleteSectionsOnFullDisks(hasHoles);
-    assertThat(cluster.listFiles("a")).containsAll(oldParts);
+    StoredLoad small = deleteSectionsOnFullDisks(hasHoles);
+    assertThat(cluster.listFiles("a"))
+        .filteredOn(part -> !part.getFileName().toString().startsWith(small.loadId() + "-"))
+        .hasSameElementsAs(oldParts);
     setMaxFreeBytes(Long.MAX_VALUE);
     awaitDeletion(oldParts);
     assertThat(listFiles("a", load.loadId()).getFirst().buckets().stream()).containsExactly(2, 3);
@@ -119,8 +121,11 @@ class LowFreeSpaceTest {
         .containsExactlyInAnyOrder(1, 3);
   }
 
-  /** The rewriter works in order, so a later rewrite shows that it has skipped that of the load. */
-  private void deleteSectionsOnFullDisks(boolean hasHoles) throws IOException {
+  /**
+   * The rewriter works in order, so a later rewrite shows that it has skipped that of the load.
+   * Returns the load of that later rewrite.
+   */
+  private StoredLoad deleteSectionsOnFullDisks(boolean hasHoles) throws IOException {
     List<Path> oldParts = cluster.listFiles("a");
     StoredLoad small = cluster.loadRows(LAYOUT, EventTable.createRows(0, 100));
     if (!hasHoles) {
@@ -132,6 +137,7 @@ class LowFreeSpaceTest {
     cluster.deleteSections("a", load, 0, 1);
     cluster.deleteSections("a", small, 0, 1);
     awaitDeletion(smallParts);
+    return small;
   }
 
   /** A worker does not change a file that has a second hard link. */

@@ -40,6 +40,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -205,8 +206,10 @@ class QueryRecoveryTest extends ClusterFixture {
    * The groups exceed the workers' memory, so their output goes to disk. The planner has measured a
    * slow link, so it expects the segment to be worth a mirror.
    */
-  @Test
-  void queryWithDefaultSettingsResumesFromADiskBoundary() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void queryWithDefaultSettingsResumesFromADiskBoundary(boolean killsDuringFragment)
+      throws SQLException {
     startCluster(
         InProcessOptions.ofWorkers(4)
             .withMemoryBytes(2_000_000)
@@ -220,8 +223,7 @@ class QueryRecoveryTest extends ClusterFixture {
     try (SqlClient client = new SqlClient(cluster.connect())) {
       client.execute(
           "CREATE TABLE facts AS SELECT i AS id, i * 11 % 400000 AS part FROM generate_series(0, 399999) i");
-      injectBefore(VICTIM, RunFragment.class, RunFragment::isResult, () -> inject(Fault.KILL));
-      assertThat(String.join("\n", client.selectRows(sql)))
+      assertThat(String.join("\n", runWithKillInResultFragment(client, sql, killsDuringFragment)))
           .containsPattern("Segment 1 .*output disk, mirrored.*\n.*\n.* in 1 attempt;")
           .containsPattern("output result.*\n.*\n.* in 2 attempts;");
     }
@@ -253,7 +255,10 @@ class QueryRecoveryTest extends ClusterFixture {
     }
   }
 
-  /** The files are spills of joins, fragment outputs, and outputs with their mirrors. */
+  /**
+   * The files are spills of joins, fragment outputs, and outputs with their mirrors. The victim's
+   * link stalls after 4 kB until the next listing, so the query cannot end between two listings.
+   */
   @Test
   void queryRepeatsTheWorkInCorruptTemporaryFiles() throws SQLException {
     try (SqlClient client = startLoadedCluster()) {
@@ -265,6 +270,8 @@ class QueryRecoveryTest extends ClusterFixture {
         client.execute(settings);
         Random random = new Random(0);
         Set<Path> corruptFiles = new HashSet<>();
+        TokenBucket sendBucket = cluster.getNode(VICTIM).getTransport().getLink().getSendBucket();
+        sendBucket.setMaxTotalBytes(sendBucket.getUsage().bytes());
         CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(QUERY));
         spinUntil(
             () -> {
@@ -272,8 +279,10 @@ class QueryRecoveryTest extends ClusterFixture {
                   .filter(file -> !corruptFiles.contains(file))
                   .filter(file -> FileCorruption.INVERT_BYTE.corruptFile(file, random))
                   .forEach(corruptFiles::add);
+              sendBucket.setMaxTotalBytes(sendBucket.getUsage().bytes() + 4096);
               return rows.isDone();
             });
+        sendBucket.setMaxTotalBytes(Long.MAX_VALUE);
         assertThat(corruptFiles).as(settings).isNotEmpty();
         assertThat(rows.join()).as(settings).isEqualTo(computeExpectedRows());
         waitUntilReleased();
@@ -516,6 +525,34 @@ class QueryRecoveryTest extends ClusterFixture {
       spinUntil(() -> sendBucket.getUsage().bytes() > faultBytes || rows.isDone());
       assertThat(rows).as("the query when the fault strikes").isNotDone();
       inject(fault);
+    } finally {
+      sendBucket.setMaxTotalBytes(Long.MAX_VALUE);
+    }
+    return rows.join();
+  }
+
+  /** Kills the victim before it starts the last fragment, or once that has sent rows. */
+  private List<String> runWithKillInResultFragment(
+      SqlClient client, String sql, boolean killsDuringFragment) {
+    if (!killsDuringFragment) {
+      injectBefore(VICTIM, RunFragment.class, RunFragment::isResult, () -> inject(Fault.KILL));
+      return client.selectRows(sql);
+    }
+    TokenBucket sendBucket = cluster.getNode(VICTIM).getTransport().getLink().getSendBucket();
+    AtomicLong faultBytes = new AtomicLong(Long.MAX_VALUE);
+    injectBefore(
+        VICTIM,
+        RunFragment.class,
+        RunFragment::isResult,
+        () -> {
+          faultBytes.set(sendBucket.getUsage().bytes() + 20_000);
+          sendBucket.setMaxTotalBytes(faultBytes.get());
+        });
+    CompletableFuture<List<String>> rows = Futures.supplyAsync(() -> client.selectRows(sql));
+    try {
+      spinUntil(() -> sendBucket.getUsage().bytes() > faultBytes.get() || rows.isDone());
+      assertThat(rows).as("the query when the fault strikes").isNotDone();
+      inject(Fault.KILL);
     } finally {
       sendBucket.setMaxTotalBytes(Long.MAX_VALUE);
     }

@@ -104,6 +104,8 @@ class LegacyLoadComparisonTest {
                 List.of(LOAD_ID),
                 Set.of("a")))
         .containsExactly(Verdict.ADMISSIBLE, expected);
+    assertThat(getVerdicts(Map.of("a", rewritten, "b", copyLoad(UNUSED_LOAD_ID))))
+        .containsExactly(Verdict.UNDECIDED, expected);
   }
 
   @Test
@@ -122,16 +124,13 @@ class LegacyLoadComparisonTest {
 
   @Test
   void preservesUnusedLoadsBesideAMatchIfAnExpectedLoadIsMissing() {
-    assertThat(
-            getVerdicts(
-                Map.of(
-                    "a",
-                    copyLoad(UNUSED_LOAD_ID, LOAD_ID, 4),
-                    "b",
-                    copyLoad(UNUSED_LOAD_ID, LOAD_ID)),
-                List.of(LOAD_ID, 4L),
-                Set.of("a")))
+    Map<String, LegacyInventory> inventories =
+        Map.of("a", copyLoad(UNUSED_LOAD_ID, LOAD_ID, 4), "b", copyLoad(UNUSED_LOAD_ID, LOAD_ID));
+
+    assertThat(getVerdicts(inventories, List.of(LOAD_ID, 4L), Set.of("a")))
         .containsExactly(Verdict.ADMISSIBLE, Verdict.UNUSED);
+    assertThat(getVerdicts(inventories, List.of(LOAD_ID, 4L)))
+        .containsExactly(Verdict.UNDECIDED, Verdict.UNUSED);
   }
 
   private static LegacyInventory copyLoad(long... loadIds) {
