@@ -30,6 +30,10 @@ format 3 has its entries, directory and trailer twice, and the search finds the 
 damaged byte of the directory or trailer by their checksum. It accepts that only if the correction is unique, every entry then
 matches its own checksum, and the buckets ascend.
 
+If both replicas have lost the directory, `EntrySequence` finds a file's entries by their chunk lengths, which add up to the offset of the first. They ascend by
+bucket, so `PositionalRecovery` takes the one at the bucket's position among those that the catalog assigns to the worker. It refuses unless the counts are equal and every section that the
+worker lists has its proposed index. The other replica must propose an equal index, which stands in for the lost checksum of the entry.
+
 Each worker rewrites its files of formats 1 and 2 as files with a backup, chunk for chunk, once the leader has found them to be this
 cluster's. A rewrite by compaction, which sorts the loads of format 1, was rejected without a trial: it needs room for a whole load on
 every worker and conflicts with row changes, while this needs room for one file and no catalog entry.
@@ -39,8 +43,8 @@ and the bytes that would identify the section or its offsets then exist nowhere.
 
 - The same block is damaged on both replicas, or in format 3 all four copies of an entry or a directory. No fix is possible
   in general, because the bytes no longer exist.
-- Both workers have restarted with damage to a section's entry or their directory, in files of an earlier release, beyond
-  the one byte above. Only the directory says to which bucket an entry belongs, and the catalog has no checksums of sections. A
+- Both workers have restarted with damage to their directory, in files of an earlier release, beyond the one byte above, and an entry
+  is damaged too, the files have format 1, or a worker has several files of the load or has moved sections of it. Only the directory says to which bucket an entry belongs, and the catalog has no checksums of sections. A
   section under the wrong bucket passes all its checksums, yet gives wrong joins and takes another section's deletions.
   Correcting a byte of an entry, or of a directory of format 1, was rejected by calculation: wider damage to 100 KB passes for
   one byte once in 170 times, and no second checksum would notice the wrong page bounds that can result.
@@ -61,4 +65,6 @@ bytes for each page of 2,048 values.
 entries. `RetainedFileTest.repairRestoresALoadAfterBothDirectoriesAreDamaged` covers the backup, and `OldFormatRecoveryTest`
 the files of earlier releases. `FileUpgradeTest.format2LoadSurvivesTheTruncationOfBothReplicas` covers their rewrite.
 
-`OldFormatRecoveryTest.sectionOfATruncatedFormat2FileIsRecovered` is the expected failure for the second limit, on one replica's file.
+`format2LoadSurvivesTheLossOfBothDirectoriesBeforeItsRewrite` covers the recovery by position. No test has replicas whose proposals differ.
+
+`OldFormatRecoveryTest.sectionOfATruncatedFormat2FileIsRecovered` is the expected failure for the second limit, on one replica's file. Its truncation now takes a part of the last entry.

@@ -13,6 +13,7 @@ import dev.trivet.node.DiskMessages.PutDiskRecords;
 import dev.trivet.node.DiskMessages.RequireDeclaration;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.file.DiskCheck;
+import dev.trivet.storage.table.BucketSet;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -121,6 +123,14 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   @Override
   public boolean hasOpenedAllDirectories() {
     return node.getDisks().size() == node.getConfig().dataDirectories().size();
+  }
+
+  @Override
+  public BucketSet fetchAssignedBuckets(long loadId) {
+    return fetchKnownDisks(/* includesSections= */ true)
+        .known
+        .assignedSections()
+        .getOrDefault(loadId, BucketSet.of(IntStream.empty()));
   }
 
   @Override

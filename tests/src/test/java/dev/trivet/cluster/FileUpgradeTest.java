@@ -3,6 +3,7 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Futures;
+import dev.trivet.storage.file.SectionDirectory;
 import dev.trivet.storage.table.StorageMessages.ListInventory;
 import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import java.io.IOException;
@@ -15,6 +16,8 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +25,12 @@ import org.junit.jupiter.api.Test;
 class FileUpgradeTest extends ClusterFixture {
   /** The trailer and several records of the directory. */
   private static final int TRUNCATED_BYTES = 60;
+
+  /** Each branch reads only the bucket of its key. */
+  private static final String KEY_LOOKUPS =
+      IntStream.rangeClosed(1, 24)
+          .mapToObj("SELECT * FROM typed WHERE id = %d"::formatted)
+          .collect(Collectors.joining(" UNION ALL "));
 
   @Test
   void format2LoadSurvivesTheTruncationOfBothReplicas() throws IOException, SQLException {
@@ -31,16 +40,35 @@ class FileUpgradeTest extends ClusterFixture {
         "all format 2 files are deleted", () -> oldFiles.stream().noneMatch(Files::exists));
 
     cluster.getWorkerIds().forEach(cluster::killNode);
-    for (Path file : listDataFiles()) {
-      byte[] bytes = Files.readAllBytes(file);
-      // The trailer is in the last part, and only a full stripe has a successor.
-      if (bytes.length % (16 << 10) != 0) {
-        Files.write(file, Arrays.copyOf(bytes, Math.max(0, bytes.length - TRUNCATED_BYTES)));
-      }
-    }
+    truncateFiles(TRUNCATED_BYTES);
     cluster.getWorkerIds().forEach(cluster::startNode);
     cluster.waitUntilReady();
     assertThat(readRows()).hasSize(4200).isEqualTo(expectedRows);
+  }
+
+  @Test
+  void format2LoadSurvivesTheLossOfBothDirectoriesBeforeItsRewrite() throws Exception {
+    startStoredCluster("format-4");
+    List<String> expectedRows = readRows();
+    List<String> expectedMatches = readRows(KEY_LOOKUPS);
+    for (String nodeId : cluster.getNodeIds()) {
+      cluster.killNode(nodeId);
+    }
+    for (String nodeId : cluster.getNodeIds()) {
+      eraseDisks(nodeId);
+      copyDirectory(
+          Path.of("src/test/stored-clusters/format-4", nodeId), directory.resolve(nodeId));
+    }
+    truncateFiles(SectionDirectory.TRAILER_BYTES + 2);
+    for (String nodeId : cluster.getWorkerIds()) {
+      cluster.getConfig(nodeId).dataDirectories().forEach(DiskFormatter::formatDirectory);
+    }
+
+    cluster.getNodeIds().forEach(cluster::startNode);
+    cluster.waitUntilReady();
+
+    assertThat(readRows()).hasSize(4200).isEqualTo(expectedRows);
+    assertThat(readRows(KEY_LOOKUPS)).hasSize(24).isEqualTo(expectedMatches);
   }
 
   @Test
@@ -49,6 +77,16 @@ class FileUpgradeTest extends ClusterFixture {
     InProcessCluster.waitUntil(
         "no load is from format 1", () -> streamLoads().noneMatch(LoadInventory::isFromFormat1));
     assertThat(streamLoads()).isNotEmpty();
+  }
+
+  private void truncateFiles(int byteCount) throws IOException {
+    for (Path file : listDataFiles()) {
+      byte[] bytes = Files.readAllBytes(file);
+      // The trailer is in the last part, and only a full stripe has a successor.
+      if (bytes.length % (16 << 10) != 0) {
+        Files.write(file, Arrays.copyOf(bytes, Math.max(0, bytes.length - byteCount)));
+      }
+    }
   }
 
   /** Returns the data files from before the start. */
@@ -73,10 +111,14 @@ class FileUpgradeTest extends ClusterFixture {
   }
 
   private List<String> readRows() throws SQLException {
+    return readRows("TABLE encoded");
+  }
+
+  private List<String> readRows(String query) throws SQLException {
     List<String> rows = new ArrayList<>();
     try (Connection connection = cluster.connect();
         Statement statement = connection.createStatement();
-        ResultSet result = statement.executeQuery("TABLE encoded")) {
+        ResultSet result = statement.executeQuery(query)) {
       while (result.next()) {
         StringBuilder row = new StringBuilder();
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {

@@ -2,6 +2,7 @@ package dev.trivet.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
@@ -17,6 +18,7 @@ import dev.trivet.storage.file.StorageMemory;
 import dev.trivet.storage.file.StripedFile;
 import dev.trivet.storage.format.ChunkIndex;
 import dev.trivet.storage.repair.DirectoryRecovery;
+import dev.trivet.storage.repair.EntrySequence;
 import dev.trivet.storage.repair.ReplicaReader.SliceAddress;
 import dev.trivet.storage.repair.RetainedBlockReader;
 import java.io.IOException;
@@ -67,9 +69,30 @@ class OldFormatRecoveryTest {
   }
 
   @Test
-  void sectionOfATruncatedFormat2FileIsRecovered() throws IOException {
+  void entriesOfAFormat2FileWithoutItsDirectoryAreFound() throws IOException {
     copyFile(FORMAT_2_FILE);
     truncateFile();
+
+    EntrySequence entries = EntrySequence.readEntries(file, account);
+
+    assertThat(entries.indexes()).hasSameSizeAs(sections);
+    for (int index = 0; index < sections.size(); index++) {
+      Section found = entries.createSection(index, 0);
+      assertThat(found.index().bytes()).isEqualTo(sections.get(index).index().bytes());
+      assertThat(found.chunkOffsets()).isDeepEqualTo(sections.get(index).chunkOffsets());
+    }
+  }
+
+  /** The truncation takes the end of the last entry too. */
+  @Test
+  void sectionOfATruncatedFormat2FileIsRecovered() throws IOException {
+    copyFile(FORMAT_2_FILE);
+    int directoryBytes =
+        new ByteInput(originalBytes, originalBytes.length - SectionDirectory.TRAILER_BYTES)
+            .readInt();
+    Files.write(
+        path, Arrays.copyOf(originalBytes, originalBytes.length - directoryBytes - SUFFIX_BYTES));
+    assertThat(EntrySequence.readEntries(file, account).indexes()).isEmpty();
     ExpectedFailure.assertBugShows(
         6,
         "Expecting Optional to contain a value",

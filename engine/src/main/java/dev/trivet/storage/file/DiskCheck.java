@@ -1,6 +1,8 @@
 package dev.trivet.storage.file;
 
 import dev.trivet.io.disk.Disk;
+import dev.trivet.storage.table.BucketSet;
+import java.util.stream.IntStream;
 
 /** Decides which disks may store table data. The defaults accept every disk. */
 public interface DiskCheck {
@@ -10,6 +12,11 @@ public interface DiskCheck {
   /** Returns false if the worker has started without one of its configured directories. */
   default boolean hasOpenedAllDirectories() {
     return true;
+  }
+
+  /** Returns the buckets of a load that the current catalog expects on these disks. */
+  default BucketSet fetchAssignedBuckets(long loadId) {
+    return BucketSet.of(IntStream.empty());
   }
 
   /** Returns whether the last check refused {@code disk}. It does not block. */

@@ -4,6 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.storage.table.BucketSet;
 import dev.trivet.storage.table.TableSpace;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -40,6 +41,10 @@ public final class DiskSet {
 
   public void setDiskCheck(DiskCheck check) {
     this.check = check;
+  }
+
+  BucketSet fetchAssignedBuckets(long loadId) {
+    return check.fetchAssignedBuckets(loadId);
   }
 
   /** Throws, and records a failure of {@code disk}, if its file system has changed. */

@@ -254,6 +254,11 @@ public final class SectionStore {
     return disks.getRequestBytes();
   }
 
+  /** See {@link DiskCheck#fetchAssignedBuckets}. */
+  public BucketSet fetchAssignedBuckets(long loadId) {
+    return disks.fetchAssignedBuckets(loadId);
+  }
+
   public long getFreeBytes() {
     return disks.getFreeBytes();
   }

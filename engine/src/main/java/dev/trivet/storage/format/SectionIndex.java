@@ -20,6 +20,8 @@ import java.util.List;
 public record SectionIndex(byte[] bytes) {
   private static final byte[] HEADER = {0, 2};
 
+  public static final int HEADER_BYTES = HEADER.length;
+
   /** With its chunk offsets, an index must fit one array. This is 13 billion rows of 14 columns. */
   private static final int MAX_BYTES = 1 << 30;
 
@@ -44,6 +46,12 @@ public record SectionIndex(byte[] bytes) {
     public SectionIndex build() {
       return new SectionIndex(output.toByteArray());
     }
+  }
+
+  /** Returns whether the header of an index is at {@code data[start]}. */
+  public static boolean hasHeader(byte[] data, int start) {
+    return start <= data.length - HEADER_BYTES
+        && Arrays.equals(data, start, start + HEADER_BYTES, HEADER, 0, HEADER_BYTES);
   }
 
   public boolean isFromFormat1() {

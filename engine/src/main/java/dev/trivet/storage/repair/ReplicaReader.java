@@ -27,6 +27,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -65,6 +66,10 @@ public final class ReplicaReader implements SectionReader {
   @MessageId("replica.recover_section")
   record RecoverSection(SectionLocation location) implements Request<Void> {}
 
+  /** Asks whether a worker's {@link PositionalRecovery} proposes an index with {@code checksum}. */
+  @MessageId("replica.confirm_proposal")
+  record ConfirmProposal(long loadId, int bucket, int checksum) implements Request<Boolean> {}
+
   /** Asks for one block from a {@link RetainedBlockReader}, as the payload. */
   @MessageId("replica.read_retained_block")
   record ReadRetainedBlock(SectionLocation location, SliceAddress block) implements Request<Void> {}
@@ -87,6 +92,9 @@ public final class ReplicaReader implements SectionReader {
   private final PeerReadWindows windows;
   private final RetainedBlockReader retainedBlocks;
 
+  /** Bounds the memory of concurrent confirmations. */
+  private final Object proposalLock = new Object();
+
   public ReplicaReader(
       Transport transport, SectionStore store, HistoryFile historyFile, Sizing sizing) {
     this.transport = transport;
@@ -101,6 +109,7 @@ public final class ReplicaReader implements SectionReader {
     transport.registerOnEventLoop(GetReadAheadBytes.class, _ -> sizing.getReadAheadBytes());
     transport.registerOnEventLoop(Probe.class, _ -> true);
     transport.registerAction(RecoverSection.class, request -> recoverSection(request.location));
+    transport.register(ConfirmProposal.class, this::confirmProposal);
     transport.registerWithPayload(
         ReadRetainedBlock.class,
         call -> Reply.ofPayload(serveRetainedBlock(call.request(), call.account())));
@@ -225,8 +234,34 @@ public final class ReplicaReader implements SectionReader {
                             index ->
                                 new SectionEntrySearch(file, account)
                                     .findSection(location.bucket(), index)))
+            .or(() -> recoverByPosition(location, account))
             .ifPresent(store::addSuspectSection);
       }
+    }
+  }
+
+  private Optional<Section> recoverByPosition(SectionLocation location, IoAccount account) {
+    return new PositionalRecovery(store)
+        .proposeSection(location.loadId(), location.bucket(), account)
+        .filter(
+            section -> {
+              var request =
+                  new ConfirmProposal(
+                      location.loadId(), location.bucket(), section.index().computeChecksum());
+              return location.nodeIds().stream()
+                  .filter(nodeId -> !nodeId.equals(getNodeId()))
+                  .anyMatch(nodeId -> call(nodeId, request, account).response());
+            });
+  }
+
+  /** It takes no lock of {@link #recoverSection}, which two workers can run at once. */
+  private boolean confirmProposal(ConfirmProposal request) {
+    historyFile.checkClusterConfirmed();
+    synchronized (proposalLock) {
+      return new PositionalRecovery(store)
+          .proposeSection(request.loadId, request.bucket, BackgroundAccounts.createForMaintenance())
+          .filter(section -> section.index().computeChecksum() == request.checksum)
+          .isPresent();
     }
   }
 
