@@ -250,3 +250,19 @@ Other findings:
   taken while the table was dropped (seed 2). Both were corrected for the later seeds, and no limit was changed.
 - **Not checked:** S3, TLS, resizing, upgrades, the expiry of retained rows, a restore into another cluster, copy counts and leaks beyond the benchmark's own, real
   power loss, several machines, and tables of over about a million rows. Full disks met only the benchmark's clients, and so no export, backup or rewrite.
+
+## 240 workers after the fixes since ded4da57
+
+A tester (a model) who wrote none of the code ran `siltmark-240` at ed7b5aa7, with scale factor 30 and seed 2830, on one overloaded 32-core machine. Seven sessions ran the 12 queries and the 42 of
+`workload/held-out` and `workload/adhoc`, with the result cache off, under one worker fault at a time. Each answer was compared with DuckDB's.
+
+| | Keyed | Random |
+|---|---|---|
+| Kills / freezes / partitions during the load of 432M rows | 3 / 2 / 2 | 5 / 6 / 2, all of one worker |
+| The same during the queries | 6 / 6 / 5 | 7 / 9 / 3 |
+| Answers, which cover all 54 queries | 187 | 64 |
+| Wrong answers, errors | 0, 0 | 0, 0 |
+| Statements that restarted; that resumed from kept outputs | 76; 3 | 48; 2 |
+
+Two earlier loads of the random layout failed with 40001, after kills of both workers of a bucket ([bug 2317](bugs/bug-2317-rolling-restart-fails-a-load.md)). One query restarted 12 times without
+resuming, and ended only after the faults, at 224 s. None of 33 runs without a fault took 20 times its prediction, which is too few to confirm the fix of bug 1420.

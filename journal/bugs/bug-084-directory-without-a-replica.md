@@ -21,3 +21,4 @@ could refuse them: a single worker's foreign files whose values change no sketch
 **Test.** `LegacyLoadComparisonTest.refusesOtherValuesOfEqualSizeIfTheReplicaHasLostTheSection`, and in `LegacyDirectoryTest`
 `workerWhoseReplicaIsLostIsAdmittedOnlyOnceItsFilesAreDeclared` and `onlyWorkerIsComparedWithTheSketches`. On real processes upgraded from 7026cb3, healthy clusters of
 one and two workers needed no step, and the directory with `west` for `east` was refused in both.
+`refusesTwoReplicasOfTheSameOtherCluster` is the expected failure of the remainder.

@@ -24,3 +24,6 @@ restarts. A first version failed there, probably because it took the 57P03 of a 
 
 **Cost.** Nothing in a load without failures. A shutdown writes up to a fifth of the worker's memory. After crashes of both replicas, a `COPY`
 or `trivet load` reports 40001 only at its end, and a load that lacks a stopped worker fails after 2 minutes instead of at once. There are four new messages.
+
+**Still open** for crashes. On 240 workers, two kills 38 to 48 s apart failed two of three loads, although all nodes were ready in between. Nothing copies
+a running load's staged rows after the first crash; that was not attempted. `loadOutlastsCrashesInTurn` is the expected failure.

@@ -14,4 +14,5 @@ While loads are retained, an optional merge leaves 15%.
 
 **Cost.** With retained loads and under 30% free, merges are smaller or wait. Those of tiny loads never wait.
 
-**Limit.** A bucket split, or a rewrite without deleted rows, may still take 80% of the free space, and then displace retained data.
+**Still open.** A bucket split, or a rewrite without deleted rows, may still take 80% of the free space, and then displace retained data.
+`splitLeavesTheSpaceThatSparesRetainedRows` is the expected failure. Left to try: let those wait too, which can delay a resize by the retention.

@@ -13,6 +13,7 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.write.AppendRows;
 import dev.trivet.storage.write.LoadWriter;
@@ -148,6 +149,20 @@ class InterruptedReplicasTest extends LoadFixture {
           SqlState.SERIALIZATION_FAILURE, "retry the load", () -> load.finish(writer.getSummary()));
     }
     assertLoads();
+  }
+
+  @Test
+  void loadOutlastsCrashesInTurn() {
+    startClusterWithTable(InProcessOptions.ofWorkers(3));
+    try (Transaction transaction = beginTransaction(COORDINATOR)) {
+      Load load = transaction.beginLoad(tableId, null);
+      WriteSummary summary = writeRows(COORDINATOR, load, 0);
+      for (String nodeId : cluster.getWorkerIds()) {
+        cluster.killNode(nodeId);
+        restartNode(nodeId);
+      }
+      ExpectedFailure.assertBugShows(2317, "retry the load", () -> load.finish(summary));
+    }
   }
 
   /** With 48 MB, the workers fail when they spill the rows, and otherwise at the seal. */

@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogSnapshot;
@@ -212,13 +213,23 @@ class ReleasePlanTest {
   @Test
   void mergeLeavesTheSpaceThatSparesRetainedRows() {
     lastLoadId = CatalogHistory.MIN_ID_OFFSET;
-    assertThat(tryReserveMerge()).isTrue();
+    assertThat(tryReserveMerge(MergeSpace.OPTIONAL_FRACTION)).isTrue();
     dropTableOf(OTHER_OWNER_ID, 10, 1);
-    assertThat(tryReserveMerge()).isFalse();
+    assertThat(tryReserveMerge(MergeSpace.OPTIONAL_FRACTION)).isFalse();
+  }
+
+  @Test
+  void splitLeavesTheSpaceThatSparesRetainedRows() {
+    lastLoadId = CatalogHistory.MIN_ID_OFFSET;
+    dropTableOf(OTHER_OWNER_ID, 10, 1);
+    boolean isReserved = tryReserveMerge(MergeSpace.REQUIRED_FRACTION);
+    assertThatCode(() -> assertThat(isReserved).isFalse())
+        .as("expected failure of bug 2790")
+        .isInstanceOf(AssertionError.class);
   }
 
   /** The merge takes 10% of a worker that has 22% free. */
-  private boolean tryReserveMerge() {
+  private boolean tryReserveMerge(double fraction) {
     long bytes = 100 << 20;
     commitChanges(createLoad(1));
     StoredLoad source =
@@ -227,8 +238,7 @@ class ReleasePlanTest {
     Inventory inventory =
         new Inventory(List.of(), List.of(), state.history(), space.freeBytes(), space, 0, Set.of());
     return new MergeSpace(Map.of("a", inventory))
-        .tryReserve(
-            new CatalogSnapshot(state, () -> {}), List.of(source), MergeSpace.OPTIONAL_FRACTION);
+        .tryReserve(new CatalogSnapshot(state, () -> {}), List.of(source), fraction);
   }
 
   private void releaseForSpace(TableSpace space) {

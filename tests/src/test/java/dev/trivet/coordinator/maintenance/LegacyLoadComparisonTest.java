@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Database;
@@ -81,6 +82,15 @@ class LegacyLoadComparisonTest {
     LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
     List<Verdict> verdicts = getVerdicts(Map.of("a", createInventory(20, FIRST), "b", other));
     assertThat(verdicts).containsExactly(Verdict.ADMISSIBLE, Verdict.UNDECIDED);
+  }
+
+  @Test
+  void refusesTwoReplicasOfTheSameOtherCluster() {
+    LegacyInventory other = createInventory(20, FIRST, createSection(1, 10, 100, 9));
+    List<Verdict> verdicts = getVerdicts(Map.of("a", other, "b", other));
+    assertThatCode(() -> assertThat(verdicts).doesNotContain(Verdict.ADMISSIBLE))
+        .as("expected failure of bug 84")
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test
