@@ -175,7 +175,7 @@ By the same model, which wrote only the restorations.
 | `LinkCalibratorTest` | 2.4 GB, not 1.3 GB | As strict: each limit fails on one sample more than the calibrator's maximum. |
 | `MemoryPreemptionTest.loadCompletes…` | It repeats its load. | As strict for the promise: each load must succeed, and one that needed a preemption and got none would time out. |
 | `DistributionTest`, `WebPageTest` | They disable remote lookups and uneven shares. | As strict: the assertions are the same, and the settings keep the plan that they examine. |
-| `FallibleJoinTest` | One seed, and 2% needless errors | Seeds 101 and 103 have no wrong result and no 54001 in 500 statements each. They have 16 and 10 needless errors, so 101 exceeds the 2%. That is [bug 114](bugs/bug-114-errors-of-window-arguments-and-join-keys.md). |
+| `FallibleJoinTest` | One seed, and 2% needless errors | Seeds 101, 103 and 104 have no wrong result and no 54001 in 500 statements each. They have 16, 10 and 4 needless errors, so 101 exceeds the 2%, as it does with 16 on ded4da57. That is [bug 114](bugs/bug-114-errors-of-window-arguments-and-join-keys.md). |
 
 The replacements for bugs [2851](bugs/bug-2851-carrier-test-stops-its-detector.md), [2852](bugs/bug-2852-view-test-timed-the-host.md) and
 [98](bugs/bug-098-tests-likeliest-to-flake.md) are this model's own.
