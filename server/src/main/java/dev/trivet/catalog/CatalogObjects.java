@@ -110,7 +110,7 @@ public interface CatalogObjects {
     IndexKey key = Kind.ROLE.createKey(roleId);
     return Stream.of(
             Stream.of(database()),
-            database().schemas().stream(),
+            database().findSchemas(key),
             Indexer.USERS.findValues(users(), key),
             findRelations(key))
         .flatMap(objects -> objects);

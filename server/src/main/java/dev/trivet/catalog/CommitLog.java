@@ -25,10 +25,15 @@ public record CommitLog(Bytes entries) {
     return ByteBuffer.wrap(entries.data()).getLong(index * ENTRY_BYTES);
   }
 
-  CommitLog addCommit(long micros, long loadId) {
-    ByteBuffer extended = ByteBuffer.allocate(entries.data().length + ENTRY_BYTES);
-    return new CommitLog(
-        new Bytes(extended.put(entries.data()).putLong(micros).putLong(loadId).array()));
+  /** Copies the log once, so an entry adds all its loads together. */
+  CommitLog addCommits(long micros, List<Long> loadIds) {
+    if (loadIds.isEmpty()) {
+      return this;
+    }
+    ByteBuffer extended = ByteBuffer.allocate(entries.data().length + loadIds.size() * ENTRY_BYTES);
+    extended.put(entries.data());
+    loadIds.forEach(loadId -> extended.putLong(micros).putLong(loadId));
+    return new CommitLog(new Bytes(extended.array()));
   }
 
   /**

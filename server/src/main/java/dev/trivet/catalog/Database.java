@@ -2,7 +2,7 @@ package dev.trivet.catalog;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +21,8 @@ public record Database(
     long id,
     String name,
     ObjectProperties properties,
-    List<Schema> schemas,
-    List<DefaultAcl> defaultAcls,
+    Collection<Schema> schemas,
+    Collection<DefaultAcl> defaultAcls,
     Map<String, Long> settings,
     long revocationCount)
     implements CatalogObject {
@@ -48,6 +48,8 @@ public record Database(
 
   public Database {
     settings = Map.copyOf(Objects.requireNonNullElse(settings, Map.of()));
+    schemas = indexSchemas(schemas);
+    defaultAcls = indexDefaultAcls(defaultAcls);
   }
 
   public static void checkName(String name) {
@@ -69,11 +71,19 @@ public record Database(
   }
 
   public Optional<Schema> findSchema(String schemaName) {
-    return schemas.stream().filter(schema -> schema.name().equals(schemaName)).findAny();
+    return indexSchemas(schemas).findValue(schemaName);
   }
 
   public Optional<Schema> findSchema(long schemaId) {
-    return schemas.stream().filter(schema -> schema.id() == schemaId).findAny();
+    return findSchemas(IndexKey.Kind.OBJECT.createKey(schemaId)).findAny();
+  }
+
+  Stream<Schema> findSchemas(IndexKey key) {
+    return indexSchemas(schemas).findValues(key);
+  }
+
+  Stream<DefaultAcl> findDefaultAcls(IndexKey key) {
+    return indexDefaultAcls(defaultAcls).findValues(key);
   }
 
   /** Returns whether a stored schema or one of system tables has this name. */
@@ -108,55 +118,37 @@ public record Database(
   }
 
   Acl getDefaultAcl(DefaultAcl.Scope scope) {
-    return defaultAcls.stream()
-        .filter(entry -> entry.scope().equals(scope))
+    return indexDefaultAcls(defaultAcls)
+        .findValue(scope)
         .map(DefaultAcl::acl)
-        .findAny()
         .orElseGet(scope::createInitialAcl);
   }
 
   /** Keeps no entry for the initial grants, so that it does not prevent DROP ROLE. */
   Database withDefaultAcl(DefaultAcl.Scope scope, Acl acl) {
-    List<DefaultAcl> entries = new ArrayList<>(defaultAcls);
-    entries.removeIf(entry -> entry.scope().equals(scope));
-    if (!acl.hasSameGrants(scope.createInitialAcl())) {
-      entries.add(new DefaultAcl(scope, acl));
-    }
-    return new Database(
-        id, name, properties, schemas, List.copyOf(entries), settings, revocationCount);
+    DefaultAcl entry =
+        acl.hasSameGrants(scope.createInitialAcl()) ? null : new DefaultAcl(scope, acl);
+    return withCollections(schemas, indexDefaultAcls(defaultAcls).withValue(scope, entry));
   }
 
   Database addSchema(Schema added) {
-    return new Database(
-        id,
-        name,
-        properties,
-        Stream.concat(schemas.stream(), Stream.of(added)).toList(),
-        defaultAcls,
-        settings,
-        revocationCount);
+    return withCollections(indexSchemas(schemas).withValue(added.name(), added), defaultAcls);
   }
 
   Database removeSchema(long schemaId) {
-    return new Database(
-        id,
-        name,
-        properties,
-        schemas.stream().filter(schema -> schema.id() != schemaId).toList(),
-        defaultAcls.stream().filter(entry -> entry.scope().schemaId() != schemaId).toList(),
-        settings,
-        revocationCount);
+    IndexedValues<DefaultAcl.Scope, DefaultAcl> remaining = indexDefaultAcls(defaultAcls);
+    for (DefaultAcl entry : findDefaultAcls(IndexKey.Kind.SCHEMA.createKey(schemaId)).toList()) {
+      remaining = remaining.withValue(entry.scope(), null);
+    }
+    return withCollections(excludeSchema(schemaId), remaining);
   }
 
+  /** Ignores {@link Schema#SYSTEM}, which is not stored. */
   Database replaceSchema(Schema changed) {
-    return new Database(
-        id,
-        name,
-        properties,
-        schemas.stream().map(schema -> schema.id() == changed.id() ? changed : schema).toList(),
-        defaultAcls,
-        settings,
-        revocationCount);
+    return findSchema(changed.id()).isEmpty()
+        ? this
+        : withCollections(
+            excludeSchema(changed.id()).withValue(changed.name(), changed), defaultAcls);
   }
 
   Database countRevocation() {
@@ -167,5 +159,23 @@ public record Database(
     Map<String, Long> changed = new HashMap<>(settings);
     changed.compute(settingName, (_, _) -> value);
     return new Database(id, name, properties, schemas, defaultAcls, changed, revocationCount);
+  }
+
+  private IndexedValues<String, Schema> excludeSchema(long schemaId) {
+    IndexedValues<String, Schema> all = indexSchemas(schemas);
+    return findSchema(schemaId).map(schema -> all.withValue(schema.name(), null)).orElse(all);
+  }
+
+  private Database withCollections(Collection<Schema> newSchemas, Collection<DefaultAcl> newAcls) {
+    return new Database(id, name, properties, newSchemas, newAcls, settings, revocationCount);
+  }
+
+  private static IndexedValues<String, Schema> indexSchemas(Collection<Schema> schemas) {
+    return IndexedValues.copyOf(schemas, Schema::name, Indexer.SCHEMAS);
+  }
+
+  private static IndexedValues<DefaultAcl.Scope, DefaultAcl> indexDefaultAcls(
+      Collection<DefaultAcl> entries) {
+    return IndexedValues.copyOf(entries, DefaultAcl::scope, Indexer.DEFAULT_ACLS);
   }
 }

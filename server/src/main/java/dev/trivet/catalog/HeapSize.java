@@ -51,6 +51,7 @@ final class HeapSize {
         }
         yield bytes;
       }
+      case IndexedValues<?, ?> values -> values.estimateHeapBytes();
       case Collection<?> elements -> estimateElementBytes(elements);
       case Map<?, ?> map -> estimateElementBytes(map.keySet()) + estimateElementBytes(map.values());
       case Enum<?> _ -> 0;

@@ -30,6 +30,7 @@ final class HistoryEditor {
   private final List<StoredLoad> deletionLoads;
   private final List<TimeRange> absences;
   private final List<PastLayout> layouts;
+  private final List<Long> committedLoadIds = new ArrayList<>();
   private long startMicros;
   private CommitLog commits;
   private @Nullable TableStatistics removedStatistics;
@@ -71,7 +72,7 @@ final class HistoryEditor {
 
   /** Records the commit of a load of rows or of deletions. */
   void recordLoad(long loadId) {
-    commits = commits.addCommit(commitMicros, loadId);
+    committedLoadIds.add(loadId);
     commitRanges.put(loadId, new TimeRange(commitMicros, commitMicros));
   }
 
@@ -129,6 +130,7 @@ final class HistoryEditor {
   void releaseHistory() {
     startMicros = commitMicros;
     commits = CommitLog.EMPTY;
+    committedLoadIds.clear();
     commitRanges.clear();
     loads.clear();
     layouts.clear();
@@ -143,7 +145,7 @@ final class HistoryEditor {
     TableHistory history =
         new TableHistory(
             startMicros,
-            commits,
+            commits.addCommits(commitMicros, committedLoadIds),
             commitRanges,
             loads,
             TableHistory.selectDeletionLoads(loads, deletionLoads),

@@ -12,7 +12,7 @@ record IndexKey(Kind kind, long id) implements Comparable<IndexKey> {
   enum Kind {
     /** The value is that object. */
     OBJECT,
-    /** The relation is in that schema. */
+    /** The relation or the default privileges are in that schema. */
     SCHEMA,
     /** The relation's query names that relation. */
     INPUT,

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the values of one of the catalog's maps to an {@link IndexedMap}. */
 abstract class Indexer<K extends Comparable<K>, V> {
@@ -56,6 +57,24 @@ abstract class Indexer<K extends Comparable<K>, V> {
           if (user.superuser() && !user.noLogin()) {
             keys.add(IndexKey.ADMINISTRATORS);
           }
+          return keys;
+        }
+      };
+
+  static final Indexer<String, Schema> SCHEMAS =
+      new Indexer<>() {
+        @Override
+        Set<IndexKey> listIndexKeys(Schema schema) {
+          return listObjectKeys(schema);
+        }
+      };
+
+  static final Indexer<DefaultAcl.Scope, DefaultAcl> DEFAULT_ACLS =
+      new Indexer<>() {
+        @Override
+        Set<IndexKey> listIndexKeys(DefaultAcl entry) {
+          Set<IndexKey> keys = listRoleKeys(entry.scope().ownerId(), entry.acl());
+          keys.add(Kind.SCHEMA.createKey(entry.scope().schemaId()));
           return keys;
         }
       };
@@ -120,10 +139,14 @@ abstract class Indexer<K extends Comparable<K>, V> {
   }
 
   private static Set<IndexKey> listObjectKeys(CatalogObject object) {
-    Set<IndexKey> keys = new HashSet<>();
+    Set<IndexKey> keys = listRoleKeys(object.getOwnerId(), object.properties().acl());
     keys.add(Kind.OBJECT.createKey(object.id()));
-    keys.add(Kind.ROLE.createKey(object.getOwnerId()));
-    Acl acl = object.properties().acl();
+    return keys;
+  }
+
+  private static Set<IndexKey> listRoleKeys(long ownerId, @Nullable Acl acl) {
+    Set<IndexKey> keys = new HashSet<>();
+    keys.add(Kind.ROLE.createKey(ownerId));
     for (Acl.Grant grant : acl == null ? List.<Acl.Grant>of() : acl.grants()) {
       keys.add(Kind.ROLE.createKey(grant.granteeId()));
       keys.add(Kind.ROLE.createKey(grant.grantorId()));

@@ -285,9 +285,8 @@ final class ObjectEditor implements CatalogObjects {
                     object ->
                         (object.getOwnerId() == roleId ? "owns " : "has privileges on ")
                             + object.formatName()),
-            database.defaultAcls().stream()
-                .filter(
-                    entry -> entry.scope().ownerId() == roleId || entry.acl().refersToRole(roleId))
+            database
+                .findDefaultAcls(IndexKey.Kind.ROLE.createKey(roleId))
                 .map(_ -> "has default privileges"))
         .min(Comparator.naturalOrder());
   }
@@ -344,7 +343,8 @@ final class ObjectEditor implements CatalogObjects {
                                   .removeGrantee(roleId, old.ownerId())
                                   .removeAbandonedGrants(old.ownerId()))));
     }
-    for (DefaultAcl entry : database.defaultAcls()) {
+    for (DefaultAcl entry :
+        database.findDefaultAcls(IndexKey.Kind.ROLE.createKey(roleId)).toList()) {
       DefaultAcl.Scope scope = entry.scope();
       database =
           database.withDefaultAcl(

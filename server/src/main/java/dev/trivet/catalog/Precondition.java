@@ -196,7 +196,8 @@ public sealed interface Precondition {
     }
 
     private static Stream<KeyConstraint> streamForeignKeys(CatalogState state, long tableId) {
-      return state.tables().values().stream()
+      return Indexer.TABLES
+          .findValues(state.tables(), IndexKey.Kind.REFERENCED_TABLE.createKey(tableId))
           .flatMap(table -> table.getConstraints().keys().stream())
           .filter(key -> key.reference() != null && key.reference().tableId() == tableId);
     }

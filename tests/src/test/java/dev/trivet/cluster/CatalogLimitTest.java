@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.ObjectEdit;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.ObjectProperties;
+import dev.trivet.catalog.Schema;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.DataType;
@@ -60,6 +64,33 @@ class CatalogLimitTest extends ClusterFixture {
       catalog.setLimitBytes(sizeBytes);
       client.execute("INSERT INTO events VALUES (0)");
       assertThat(catalog.getLocalState().tables().get("events").getRowCount()).isEqualTo(51);
+    }
+  }
+
+  /** Bug 2860. Each of the 1,000 schemas would store all 70,000 grants. */
+  @Test
+  void defaultPrivilegesAreChargedForEachSchema() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      List<Change> changes = new ArrayList<>();
+      for (int index = 0; index < 10_000; index++) {
+        changes.add(
+            new Change.PutUser(User.createRole("reader_" + index, 1_000_000 + index), false));
+      }
+      ObjectProperties properties = ObjectProperties.of(ObjectIds.NONE, ObjectIds.DATABASE_OWNER);
+      for (int index = 0; index < 1000; index++) {
+        Schema schema = new Schema(2_000_000 + index, "schema_" + index, properties, null);
+        changes.add(new Change.EditObjects(List.of(new ObjectEdit.CreateSchema(schema))));
+      }
+      long _ = cluster.getCoordinator("coordinator-0").getCatalog().commitChanges(changes);
+      checkFailure(
+          client,
+          "ALTER DEFAULT PRIVILEGES IN SCHEMA %s GRANT ALL ON TABLES TO %s"
+              .formatted(
+                  joinTerms(1000, ",", "schema_%d"::formatted),
+                  joinTerms(10_000, ",", "reader_%d"::formatted)),
+          "53200",
+          "");
     }
   }
 

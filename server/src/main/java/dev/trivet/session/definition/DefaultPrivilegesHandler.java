@@ -1,6 +1,5 @@
 package dev.trivet.session.definition;
 
-import dev.trivet.catalog.AclEdit;
 import dev.trivet.catalog.DefaultAcl;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.ObjectIds;
@@ -11,12 +10,17 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.ast.RoleName;
 import dev.trivet.sql.ast.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** ALTER DEFAULT PRIVILEGES. */
 public record DefaultPrivilegesHandler(Statement.AlterDefaultPrivileges alter)
     implements DefinitionHandler {
+  /** An edit, and the default privileges that it creates with their index, without the grants. */
+  private static final long BYTES_PER_SCOPE = 500;
+
   @Override
   public String getTag() {
     return "ALTER DEFAULT PRIVILEGES";
@@ -39,21 +43,20 @@ public record DefaultPrivilegesHandler(Statement.AlterDefaultPrivileges alter)
                 .toList();
     List<RoleName> owners =
         alter.owners().isEmpty() ? List.of(new RoleName.CurrentUser()) : alter.owners();
+    List<ObjectEdit> scopeEdits = new ArrayList<>();
     for (RoleName owner : owners) {
       long ownerId = context.resolveRole(owner, Privilege.MEMBER).id();
-      AclEdit edit =
-          edits.createEdit(
-              edits.listPrivileges(alter.kind()).stream()
-                  .collect(Collectors.toMap(privilege -> privilege, _ -> ownerId)));
-      transaction
-          .getObjectChanges()
-          .editObjects(
-              schemaIds.stream()
-                  .map(
-                      schemaId ->
-                          new ObjectEdit.EditDefaultAcl(
-                              new DefaultAcl.Scope(ownerId, schemaId, alter.kind()), edit))
-                  .toList());
+      Map<Privilege, Long> grantorIds =
+          edits.listPrivileges(alter.kind()).stream()
+              .collect(Collectors.toMap(privilege -> privilege, _ -> ownerId));
+      for (long schemaId : schemaIds) {
+        context.reserveStagedBytes(BYTES_PER_SCOPE);
+        scopeEdits.add(
+            new ObjectEdit.EditDefaultAcl(
+                new DefaultAcl.Scope(ownerId, schemaId, alter.kind()),
+                edits.createEdit(grantorIds)));
+      }
     }
+    transaction.getObjectChanges().editObjects(scopeEdits);
   }
 }

@@ -1,0 +1,168 @@
+package dev.trivet.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import dev.trivet.catalog.raft.StoredFormat;
+import dev.trivet.columnar.DataType;
+import dev.trivet.storage.statistics.TableStatistics;
+import dev.trivet.storage.table.BucketSet;
+import dev.trivet.storage.table.CatalogHistory;
+import dev.trivet.storage.table.ReplicaMap;
+import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableLayout;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Bug 2860. An entry's allocations stand for its time, which depends on the host. */
+class EntryCostTest {
+  private static final int EDIT_COUNT = 500;
+  private static final long TABLE_ID = 1;
+  private static final long OWNER_ID = ObjectIds.DATABASE_OWNER;
+  private static final long GRANTEE_ID = ObjectIds.READ_ALL_DATA;
+  private static final TableLayout LAYOUT =
+      TableLayout.of(
+          List.of(new TableLayout.ColumnLayout("id", DataType.BIGINT, false)),
+          TableLayout.Distribution.RANDOM,
+          List.of());
+  private static final AclEdit GRANT =
+      new AclEdit(
+          List.of(new Acl.Grant(GRANTEE_ID, OWNER_ID, Privilege.SELECT, false)), false, false);
+
+  @Test
+  void schemaEditsDoNotCopyOtherSchemas() {
+    assertCostIsIndependent(
+        createSchemas(EDIT_COUNT),
+        createSchemas(40 * EDIT_COUNT),
+        state ->
+            applyEdits(state, EDIT_COUNT, id -> new ObjectEdit.DropSchema(id, "schema_" + id)));
+  }
+
+  @Test
+  void revocationDoesNotCopyDefaultPrivilegesOfOtherRoles() {
+    assertCostIsIndependent(
+        createSchemas(1),
+        createSchemas(EDIT_COUNT),
+        state ->
+            applyEdits(
+                state, 10, _ -> new ObjectEdit.RevokeAll(ObjectIds.WRITE_ALL_DATA, List.of())));
+  }
+
+  @Test
+  void loadsOfOneEntryDoNotEachCopyTheCommitLog() {
+    CatalogState empty =
+        applyChange(
+            applyChange(CatalogState.EMPTY, new Change.AbortLoads(List.of())),
+            new Change.CreateTable(TABLE_ID, "events", LAYOUT));
+    CatalogState loaded = applyChange(empty, createLoads(10_000, 2000));
+    assertThat(loaded.retention().getHistory(TABLE_ID).commits().getEntryCount()).isEqualTo(2000);
+    long bytesPerLoad =
+        measureAllocatedBytes(() -> applyChange(loaded, createLoads(20_000, 2000))) / 2000;
+    assertThat(bytesPerLoad).as("the commit log has 32,000 bytes").isLessThan(24_000);
+  }
+
+  @Test
+  void droppedSchemasLeaveNoEstimatedBytes() {
+    CatalogState state =
+        applyEdits(createSchemas(3), 3, id -> new ObjectEdit.DropSchema(id, "schema_" + id));
+    assertThat(state.database()).isEqualTo(Database.INITIAL);
+    assertThat(state.estimateHeapBytes()).isEqualTo(CatalogState.EMPTY.estimateHeapBytes());
+  }
+
+  @Test
+  void renamedSchemaKeepsItsIdAndDefaultPrivileges() {
+    CatalogState state =
+        applyEdits(createSchemas(2), 1, id -> new ObjectEdit.RenameSchema(id, "schema_1", "sales"));
+    Database database = StoredFormat.decode(StoredFormat.encode(state.database()), Database.class);
+    assertThat(database).isEqualTo(state.database());
+    assertThat(database.findSchema("schema_1")).isEmpty();
+    assertThat(database.findSchema(1).orElseThrow().name()).isEqualTo("sales");
+    assertThat(database.createRelationProperties(1, OWNER_ID).acl().grants())
+        .containsAll(GRANT.grants());
+    assertThatThrownBy(
+            () -> applyEdits(state, 1, id -> new ObjectEdit.RenameSchema(id, "sales", "schema_2")))
+        .hasMessage("schema \"schema_2\" already exists");
+  }
+
+  @Test
+  void revocationRemovesTheDefaultPrivilegesOfAnOwnerOrGrantee() {
+    for (long roleId : List.of(OWNER_ID, GRANTEE_ID)) {
+      CatalogState state =
+          applyEdits(createSchemas(3), 1, _ -> new ObjectEdit.RevokeAll(roleId, List.of()));
+      assertThat(state.database().defaultAcls()).isEmpty();
+    }
+  }
+
+  private static void assertCostIsIndependent(
+      CatalogState small, CatalogState large, Consumer<CatalogState> applyEntry) {
+    long smallBytes = measureAllocatedBytes(() -> applyEntry.accept(small));
+    assertThat(measureAllocatedBytes(() -> applyEntry.accept(large)))
+        .isLessThan(5 * smallBytes + 1_000_000);
+  }
+
+  /** The first run loads the classes. */
+  private static long measureAllocatedBytes(Runnable action) {
+    action.run();
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    action.run();
+    return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  private static Change createLoads(long firstLoadId, int loadCount) {
+    List<StoredLoad> loads =
+        LongStream.range(firstLoadId, firstLoadId + loadCount)
+            .mapToObj(id -> new StoredLoad(id, 1, BucketSet.of(IntStream.of(0)), 1, 1))
+            .toList();
+    return new Change.CommitLoads(
+        loads.stream()
+            .map(
+                load ->
+                    new LoadRecord(
+                        load.loadId(),
+                        TABLE_ID,
+                        "events",
+                        null,
+                        "coordinator-0",
+                        0,
+                        false,
+                        false,
+                        LoadRecord.State.RUNNING,
+                        0))
+            .toList(),
+        loads,
+        List.of(ReplicaMap.of(1, List.of(List.of("worker-0", "worker-1")))),
+        TableStatistics.createEmpty(LAYOUT.getTypes()));
+  }
+
+  /** Each schema has default privileges. */
+  private static CatalogState createSchemas(int schemaCount) {
+    ObjectProperties properties = ObjectProperties.of(ObjectIds.NONE, OWNER_ID);
+    return applyEdits(
+        applyEdits(
+            CatalogState.EMPTY,
+            schemaCount,
+            id -> new ObjectEdit.CreateSchema(new Schema(id, "schema_" + id, properties, null))),
+        schemaCount,
+        id ->
+            new ObjectEdit.EditDefaultAcl(
+                new DefaultAcl.Scope(OWNER_ID, id, ObjectKind.TABLE), GRANT));
+  }
+
+  private static CatalogState applyEdits(
+      CatalogState state, int editCount, LongFunction<ObjectEdit> createEdit) {
+    return applyChange(
+        state,
+        new Change.EditObjects(LongStream.rangeClosed(1, editCount).mapToObj(createEdit).toList()));
+  }
+
+  private static CatalogState applyChange(CatalogState state, Change change) {
+    return state.applyEntry(CatalogHistory.MIN_ID_OFFSET, 1, List.of(change));
+  }
+}
