@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -27,15 +26,28 @@ final class ResourceMonitor {
   /** After a change by this factor, earlier comparisons say nothing about a rate. */
   private static final double RATE_CHANGE_FACTOR = 2;
 
+  /**
+   * Hardware that is slower than this part of the median is not taken for a healthy replacement.
+   */
+  private static final double MIN_REPLACEMENT_RATIO = 0.1;
+
+  /**
+   * The last process of a degraded worker.
+   *
+   * @param highestRate the highest that the worker has reported while it was degraded
+   * @param isCalibrationValid false if the process was calibrated on the degraded hardware, so that
+   *     it reports no slowdown
+   */
+  private record DegradedProcess(
+      long incarnation, double highestRate, boolean isCalibrationValid) {}
+
   private final NodeResource resource;
   private final RateProber prober;
   private final VerdictListener listener;
   private final LongSupplier getNanoTime;
   private final Map<String, ProbeBackoff> subjectBackoffs = new HashMap<>();
   private final Map<String, ProbeBackoff> refreshBackoffs = new HashMap<>();
-
-  /** A later incarnation was calibrated while it was degraded, so it reports no slowdown. */
-  private final Map<String, Long> degradedIncarnations = new HashMap<>();
+  private final Map<String, DegradedProcess> degradedProcesses = new HashMap<>();
 
   /** Follows an unconfirmed suspicion, and covers all suspects near {@link #unconfirmedRate}. */
   private final ProbeBackoff noiseBackoff;
@@ -65,6 +77,8 @@ final class ResourceMonitor {
     List<WorkerStatus> suspects = new ArrayList<>();
     List<WorkerStatus> recovering = new ArrayList<>();
     for (WorkerStatus worker : workers) {
+      degradedProcesses.computeIfPresent(
+          worker.getNodeId(), (_, last) -> updateProcess(last, worker, median));
       switch (classifyRate(worker, median)) {
         case NORMAL -> subjectBackoffs.remove(worker.getNodeId());
         case SLOW_BY_PROFILE -> setVerdict(worker, false);
@@ -123,13 +137,27 @@ final class ResourceMonitor {
             < RateCase.MIN_RECOVERED_RATIO * median;
   }
 
+  /**
+   * A restart alone does not speed up failing hardware. Only the first rate of a process decides,
+   * because a later one may come from a noisy probe, and is not its calibration.
+   */
+  private DegradedProcess updateProcess(DegradedProcess last, WorkerStatus worker, double median) {
+    double rate = getRate(worker);
+    boolean isCalibrationValid =
+        worker.incarnation() == last.incarnation
+            ? last.isCalibrationValid
+            : rate
+                > Math.max(RATE_CHANGE_FACTOR * last.highestRate, MIN_REPLACEMENT_RATIO * median);
+    return new DegradedProcess(
+        worker.incarnation(), Math.max(last.highestRate, rate), isCalibrationValid);
+  }
+
   private RateCase classifyRate(WorkerStatus worker, double median) {
-    boolean hasRestarted =
-        isDegraded(worker)
-            && !Objects.equals(degradedIncarnations.get(worker.getNodeId()), worker.incarnation());
+    DegradedProcess process = degradedProcesses.get(worker.getNodeId());
+    boolean hidesSlowdown = isDegraded(worker) && (process == null || !process.isCalibrationValid);
     return RateCase.classifyRate(
         median > 0 ? getRate(worker) / median : 1,
-        hasRestarted || worker.rates().slowedResources().contains(resource),
+        hidesSlowdown || worker.rates().slowedResources().contains(resource),
         isDegraded(worker));
   }
 
@@ -197,8 +225,10 @@ final class ResourceMonitor {
 
   private void setVerdict(WorkerStatus worker, boolean isDegraded) {
     if (isDegraded != isDegraded(worker)) {
-      degradedIncarnations.compute(
-          worker.getNodeId(), (_, _) -> isDegraded ? worker.incarnation() : null);
+      degradedProcesses.compute(
+          worker.getNodeId(),
+          (_, _) ->
+              isDegraded ? new DegradedProcess(worker.incarnation(), getRate(worker), true) : null);
       subjectBackoffs.remove(worker.getNodeId());
       listener.setDegraded(worker, resource, isDegraded);
     }

@@ -13,36 +13,65 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One of four simulated workers is degraded, and then restarts on a slower but healthy link. */
 class ReplacedHardwareTest {
   private static final String SUBJECT_ID = "subject";
   private static final double PEER_RATE = 100;
 
-  private double subjectRate = 1;
+  private double subjectRate;
   private boolean hasRestarted;
   private boolean isDegraded;
   private long nowNanos;
+  private final DegradationDetector detector =
+      new DegradationDetector(
+          () -> Stream.of(SUBJECT_ID, "a", "b", "c").map(this::createStatus).toList(),
+          new RateProber((nodeId, _) -> CompletableFuture.completedFuture(getRate(nodeId))),
+          (_, _, verdict) -> isDegraded = verdict,
+          () -> nowNanos);
 
   @Test
   void workerRecoversAtTheRateOfItsNewHardware() {
-    DegradationDetector detector =
-        new DegradationDetector(
-            () -> Stream.of(SUBJECT_ID, "a", "b", "c").map(this::createStatus).toList(),
-            new RateProber((nodeId, _) -> CompletableFuture.completedFuture(getRate(nodeId))),
-            (_, _, verdict) -> isDegraded = verdict,
-            () -> nowNanos);
-    detector.updateVerdicts();
-    assertThat(isDegraded).isTrue();
+    restartDegradedWorker(1, 30);
+    assertThat(isDegraded).isFalse();
+  }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 5", "8, 12"})
+  void restartNearTheDegradedRateOrAtAVeryLowOneKeepsTheVerdict(
+      double degradedRate, double calibratedRate) {
+    restartDegradedWorker(degradedRate, calibratedRate);
+    assertThat(isDegraded).isTrue();
+  }
+
+  @Test
+  void laterRateIsNotTakenForACalibration() {
+    restartDegradedWorker(1, 1);
+    runAtRate(30);
+    assertThat(isDegraded).isTrue();
+  }
+
+  @Test
+  void workerRecoversOnHardwareAsSlowAsTheDegradedOne() {
+    restartDegradedWorker(25, 30);
+    assertBugShows(2321, "isDegraded", () -> assertThat(isDegraded).as("isDegraded").isFalse());
+  }
+
+  private void restartDegradedWorker(double degradedRate, double calibratedRate) {
+    runAtRate(degradedRate);
+    assertThat(isDegraded).isTrue();
     hasRestarted = true;
-    subjectRate = 30;
+    runAtRate(calibratedRate);
+  }
+
+  private void runAtRate(double rate) {
+    subjectRate = rate;
     for (int minute = 0; minute < 24 * 60; minute++) {
       nowNanos += Duration.ofMinutes(1).toNanos();
       detector.updateVerdicts();
     }
-
-    assertBugShows(2321, "isDegraded", () -> assertThat(isDegraded).as("isDegraded").isFalse());
   }
 
   private double getRate(String nodeId) {
