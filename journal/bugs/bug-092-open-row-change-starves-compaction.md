@@ -15,8 +15,11 @@ the merge. It now asks again while it waits for a row change that it does not kn
 transaction's first row change has run for long, its further ones wait for a new compaction, as those of other
 transactions do. That leaves the merge a gap in which to commit.
 
-**Limit.** A running statement may mark any load, so no merge of its table commits until it ends. Beside a long transaction,
-a merge waits 10 s for that. A first version waited only about 1.5 s, and its test took up to 24 s on a saturated machine.
+**A running statement** blocked every merge of its table too. It can mark only the loads of its snapshot, and under `REPEATABLE READ` the
+merges of those that committed before it began. Its coordinator now reports these as candidates. Once the statement has run for long, the leader
+merges the other loads. A young statement's candidates are ignored, or a series of them would cover every load at all times.
+
+**Waiting.** Beside a long statement or transaction, a merge waits 10 s for a statement that may mark its sources. A first version waited only about 1.5 s, and its test took up to 24 s on a saturated machine.
 A tester (a model) saw failed attempts delay the merges of other
 tables, which reached 128 loads. Such attempts now take at most a tenth of the time; that case was not measured again.
 
@@ -24,7 +27,7 @@ tables, which reached 128 loads. Such attempts now take at most a tenth of the t
 `RowChangeMaintenanceTest.constantUpdatesOfDifferentRowsNeitherFailNorStarveCompaction`, passed twice on 32 cores with a
 load average above 100.
 
-**Cost.** `CompactLoads` has one more field in catalog format 5. A later row change of a transaction can wait for a
+**Cost.** `CompactLoads` has one more field in catalog format 5, and the reply to the leader one more in node protocol 5. A later row change of a transaction can wait for a
 compaction for 2 s, or up to 30 s behind hundreds of small loads.
 
 **Tests.** `CompactionIsolationTest.openUpdateDelaysNoMergeOfOtherLoads`. For the series,
@@ -32,4 +35,5 @@ compaction for 2 s, or up to 30 s behind hundreds of small loads.
 failed without the fix. The latter's slow case fails without the wait of 10 s. It replaces a series of deletes of 3 s
 each, which passed by chance without that wait.
 
-**Open.** `OpenBugTest.runningUpdateDelaysNoMergeOfLaterLoads` is the expected failure for the limit. No fix was tried.
+`runningUpdateDelaysNoMergeOfLaterLoads` was the expected failure for a running statement.
+`runningUpdateProtectsAMergeOfTheRowsOfItsFixedSnapshot` covers the merges under `REPEATABLE READ`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.io.Futures;
+import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.table.StorageMessages;
 import dev.trivet.storage.table.StorageMessages.SealedSections;
@@ -73,6 +74,27 @@ class CompactionIsolationTest extends LoadFixture {
     waitForLoadCount(2);
     client.execute("DELETE FROM t WHERE id < 1000; COMMIT");
     assertLoads(1, 2, 3, 4, 5, 6, 7, 8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", BEGIN_READ})
+  void runningUpdateDelaysNoMergeOfLaterLoads(String beginSql) throws SQLException {
+    client.execute(beginSql);
+    mergeLoadsDuringUpdate(1);
+    client.execute("COMMIT");
+    client.assertRows("SELECT count(*), sum(id) FROM t", "9000|40495455");
+  }
+
+  /** The load with the updated rows is not in the snapshot, and must not be merged again. */
+  @Test
+  void runningUpdateProtectsAMergeOfTheRowsOfItsFixedSnapshot() throws SQLException {
+    client.execute(BEGIN_READ);
+    IntStream.range(1, 8).forEach(this::commitLoad);
+    waitForLoadCount(1);
+    mergeLoadsDuringUpdate(8);
+    client.assertRows("SELECT count(*), sum(id) FROM t", "1000|499455");
+    client.execute("COMMIT");
+    client.assertRows("SELECT count(*), sum(id) FROM t", "16000|127991955");
   }
 
   @ParameterizedTest
@@ -169,6 +191,34 @@ class CompactionIsolationTest extends LoadFixture {
     } finally {
       end.cancel(false);
     }
+  }
+
+  /** Blocks {@link #UPDATE} until eight later loads are merged, beside the table's only load. */
+  private void mergeLoadsDuringUpdate(int firstLoadIndex) throws SQLException {
+    Set<Long> readLoadIds = getState().getLiveLoads().keySet();
+    CompletableFuture<Void> arrival = new CompletableFuture<>();
+    CompletableFuture<Void> merge =
+        arrival.thenCompose(
+            _ ->
+                commitAndAwaitMerge(
+                    () ->
+                        IntStream.range(firstLoadIndex, firstLoadIndex + 8)
+                            .forEach(this::commitLoad)));
+    for (String nodeId : cluster.getWorkerIds()) {
+      cluster
+          .getNode(nodeId)
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof RunFragment) {
+                  arrival.complete(null);
+                  Futures.await(merge.handle((_, _) -> true));
+                }
+              });
+    }
+    client.execute(UPDATE);
+    assertThat(merge).isCompleted();
+    assertThat(getState().getLiveLoads()).hasSize(2).containsKeys(readLoadIds.iterator().next());
   }
 
   private CompletableFuture<Void> commitAndAwaitMerge(Runnable commitLoads) {

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -63,9 +64,10 @@ record LoadMerger(
 
   /** Returns the row changes that a merge must avoid, because it cannot wait for their end. */
   OpenRowChanges findOpenRowChanges(Table table) {
-    return transactions.getBarrier(table, List.of()).hasLongRowChange()
-        ? fetchOpenRowChanges(table)
-        : OpenRowChanges.NONE;
+    Set<Long> longIds = transactions.getBarrier(table, List.of()).listLongRowChanges();
+    return longIds.isEmpty()
+        ? OpenRowChanges.NONE
+        : fetchOpenRowChanges(table).addRunningStatements(longIds);
   }
 
   private OpenRowChanges fetchOpenRowChanges(Table table) {

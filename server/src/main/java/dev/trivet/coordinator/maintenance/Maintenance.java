@@ -100,7 +100,9 @@ public final class Maintenance implements AutoCloseable {
     node.getTransport()
         .register(
             OpenRowChanges.ListRowChanges.class,
-            _ -> new OpenRowChanges(transactions.getAddressedLoadIds()));
+            _ ->
+                new OpenRowChanges(
+                    transactions.getAddressedLoadIds(), transactions.getCandidateLoadIds()));
     PinnedRepairPlan.registerHandler(node.getTransport(), lastReplicaMaps);
     RetiringWorkers.registerHandler(node.getTransport(), catalog, transactions);
     for (CompactionTier tier : CompactionTier.values()) {

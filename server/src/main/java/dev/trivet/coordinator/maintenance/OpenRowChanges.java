@@ -13,13 +13,16 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The finished DELETE and UPDATE statements of open transactions. Other loads of their tables can
- * be merged, however long the transactions last.
+ * The DELETE and UPDATE statements of open transactions. Other loads of their tables can be merged,
+ * however long the statements and transactions last.
  *
  * @param addressedLoadIds by the id of each deletion load, the loads whose rows must not move
+ * @param candidateLoadIds likewise, the loads that a running statement may mark. A merge avoids
+ *     them only after {@link #addRunningStatements}, and otherwise waits for the statement.
  */
-record OpenRowChanges(Map<Long, Set<Long>> addressedLoadIds) {
-  static final OpenRowChanges NONE = new OpenRowChanges(Map.of());
+record OpenRowChanges(
+    Map<Long, Set<Long>> addressedLoadIds, Map<Long, Set<Long>> candidateLoadIds) {
+  static final OpenRowChanges NONE = new OpenRowChanges(Map.of(), Map.of());
 
   /** Asks a coordinator for those of its transactions. */
   @MessageId("maintenance.list_row_changes")
@@ -34,10 +37,24 @@ record OpenRowChanges(Map<Long, Set<Long>> addressedLoadIds) {
             .distinct()
             .toList();
     Map<Long, Set<Long>> loadIds = new HashMap<>();
-    NodePolls.pollNodes(transport, coordinatorIds, new ListRowChanges())
-        .values()
-        .forEach(reply -> loadIds.putAll(reply.addressedLoadIds));
-    return new OpenRowChanges(loadIds);
+    Map<Long, Set<Long>> candidateIds = new HashMap<>();
+    for (OpenRowChanges reply :
+        NodePolls.pollNodes(transport, coordinatorIds, new ListRowChanges()).values()) {
+      loadIds.putAll(reply.addressedLoadIds);
+      candidateIds.putAll(reply.candidateLoadIds);
+    }
+    return new OpenRowChanges(loadIds, candidateIds);
+  }
+
+  /**
+   * Treats the running statements with {@code deletionLoadIds} as if they had marked every
+   * candidate.
+   */
+  OpenRowChanges addRunningStatements(Set<Long> deletionLoadIds) {
+    Map<Long, Set<Long>> loadIds = new HashMap<>(candidateLoadIds);
+    loadIds.keySet().retainAll(deletionLoadIds);
+    loadIds.putAll(addressedLoadIds);
+    return new OpenRowChanges(loadIds, Map.of());
   }
 
   List<Long> getDeletionLoadIds() {

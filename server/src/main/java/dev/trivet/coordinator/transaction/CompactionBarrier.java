@@ -7,9 +7,12 @@ import dev.trivet.io.Clock;
 import dev.trivet.storage.table.StoredLoad;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lets a table's compactions and {@link RowChange}s alternate. The catalog rejects a compaction
@@ -50,6 +53,13 @@ public final class CompactionBarrier {
     return isRunning(load -> load.deletion() && isLongRunning(load));
   }
 
+  /** Returns the ids of the deletion loads for which {@link #hasLongRowChange} holds. */
+  public Set<Long> listLongRowChanges() {
+    return streamRunning(load -> load.deletion() && isLongRunning(load))
+        .map(LoadRecord::loadId)
+        .collect(Collectors.toSet());
+  }
+
   boolean isLongRunning(LoadRecord load) {
     return getAgeMillis(load) > pauseMillis / 2;
   }
@@ -86,9 +96,13 @@ public final class CompactionBarrier {
   }
 
   private boolean isRunning(Predicate<LoadRecord> predicate) {
+    return streamRunning(predicate).findAny().isPresent();
+  }
+
+  private Stream<LoadRecord> streamRunning(Predicate<LoadRecord> predicate) {
     return catalog.getLocalState().runningLoads().values().stream()
         .filter(load -> load.tableId() == tableId && predicate.test(load))
-        .anyMatch(load -> !load.deletion() || !isIgnoredRowChange.test(load.loadId()));
+        .filter(load -> !load.deletion() || !isIgnoredRowChange.test(load.loadId()));
   }
 
   private long getAgeMillis(LoadRecord load) {

@@ -152,7 +152,8 @@ public final class RowChange {
 
   /**
    * Finds the marked rows whose loads of {@code fixed} are not in {@code latest}, and throws if
-   * another transaction has changed one. No merge commits meanwhile, because this statement runs.
+   * another transaction has changed one. No merge of those rows commits meanwhile, because this
+   * statement runs.
    */
   void translateAddresses(CatalogState fixed, CatalogSnapshot latest) {
     Set<Long> replacedIds = new HashSet<>(checkedDeletions.keySet());

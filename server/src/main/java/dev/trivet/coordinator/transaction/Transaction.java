@@ -17,6 +17,7 @@ import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.HiddenColumn;
 import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.table.StoredColumns;
+import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableLayout;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -24,8 +25,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -313,6 +316,21 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
+   * Lets compaction merge the loads that are committed after {@code snapshot} of {@code change}.
+   */
+  public void releaseLaterLoads(RowChange change, CatalogSnapshot snapshot) {
+    // Under REPEATABLE READ, merges may have moved rows of the snapshot to other loads. The local
+    // state has those merges, because the deletion load was registered before a linearizable read.
+    Set<Long> loadIds =
+        Stream.of(snapshot.getState(), catalog.getLocalState())
+            .flatMap(state -> state.findRetainedTable(change.getTableId()).stream())
+            .flatMap(table -> table.loads().stream())
+            .map(StoredLoad::loadId)
+            .collect(Collectors.toSet());
+    transactions.setCandidateLoadIds(change.getDeletionLoad().getRecord().loadId(), loadIds);
+  }
+
+  /**
    * Begins a load like {@code load}, which is not finished, and then aborts that. It checks no row
    * changes: that may run a query, which would wait for the admission slot that the caller holds.
    */
@@ -320,6 +338,7 @@ public final class Transaction implements AutoCloseable {
     checkOpen();
     try (CatalogSnapshot snapshot = transactions.openStatementSnapshot(firstSnapshot)) {
       Load next = startLoad(load.getDefinition(), snapshot);
+      transactions.copyCandidateLoadIds(load.getRecord().loadId(), next.getRecord().loadId());
       abortLoad(load);
       return next;
     }

@@ -47,6 +47,7 @@ public final class Transactions {
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
   private final Map<Long, Set<Long>> addressedLoadIds = new ConcurrentHashMap<>();
+  private final Map<Long, Set<Long>> candidateLoadIds = new ConcurrentHashMap<>();
   private final Set<CatalogSnapshot> statementSnapshots = ConcurrentHashMap.newKeySet();
   private final TemporarySchemas temporarySchemas = new TemporarySchemas(this);
   private final AtomicInteger registeringCount = new AtomicInteger();
@@ -136,6 +137,7 @@ public final class Transactions {
     activeLoadIds.remove(loadId);
     openLoads.remove(loadId);
     addressedLoadIds.remove(loadId);
+    candidateLoadIds.remove(loadId);
   }
 
   /** Returns, by the id of each staged deletion load, the loads whose rows must not move. */
@@ -145,6 +147,24 @@ public final class Transactions {
 
   void setAddressedLoadIds(long deletionLoadId, Set<Long> loadIds) {
     addressedLoadIds.put(deletionLoadId, Set.copyOf(loadIds));
+    candidateLoadIds.remove(deletionLoadId);
+  }
+
+  /** Returns, by the id of each running statement's deletion load, the loads that it may mark. */
+  public Map<Long, Set<Long>> getCandidateLoadIds() {
+    return Map.copyOf(candidateLoadIds);
+  }
+
+  void setCandidateLoadIds(long deletionLoadId, Set<Long> loadIds) {
+    candidateLoadIds.put(deletionLoadId, Set.copyOf(loadIds));
+  }
+
+  /** A restarted deletion load belongs to the same statement, with the same snapshot. */
+  void copyCandidateLoadIds(long previousLoadId, long nextLoadId) {
+    Set<Long> loadIds = candidateLoadIds.get(previousLoadId);
+    if (loadIds != null) {
+      candidateLoadIds.put(nextLoadId, loadIds);
+    }
   }
 
   /** Returns the states that running statements read. */

@@ -40,6 +40,7 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
     context.renewSnapshot();
     // The statement's columns are those of the earlier snapshot.
     Precondition.SameDefinition.of(table).checkState(context.getSnapshot().getState());
+    transaction.releaseLaterLoads(change, context.getSnapshot());
     return change;
   }
 
