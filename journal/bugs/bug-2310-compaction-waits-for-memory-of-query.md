@@ -1,15 +1,22 @@
-# Bug 2310: compaction waits for the memory of a query (open)
+# Bug 2310: compaction waited for the memory of a query (open in part)
 
 **Found by** a reader of the manual (a model), as known issue K10. Bug 2212 fixed its part about repair.
 
-**Symptom.** While a query holds most of a worker's memory, compaction does not finish, so a table's loads stay unmerged. It continues
-when the query ends. A load beside many small queries that together fill a worker also waits. No data is lost.
+**Symptom.** While a query held most of a worker's memory, compaction did not finish, so a table's loads stayed unmerged. A load beside many
+small queries that together fill a worker also waited, as did a backup. No data was lost.
 
 **Cause.** `MemoryPool.awaitReservation` has no timeout. Only a client's load preempts a query, and only one that holds over 1/8 of
 `memory_bytes`.
 
-**Fix.** None was attempted, for lack of time. Compaction could use the heap's margin as copies do, if it cannot delay them.
+**Fix.** After 15 s, `WriteMargin` admits one file, one encoder and one buffer of a backup from the heap's margin, if `HeapGuard` finds room.
+Copies keep their own part, so nothing delays a repair. Preempting small queries was rejected: the halving of their grants would have no end.
 
-**Workaround.** Let the queries end, or cancel them.
+**Still open.** A file's buffers take up to 12.5% of `memory_bytes`, and the margin of a large worker has only 8% beside the copies' part. The
+rest comes from the headroom, so a large file still waits while queries that cannot spill hold over 92%. Taking all from the margin could
+exhaust the heap. Smaller buffers for such a file would work, but change its layout, and were not tried.
 
-**Test.** `CompactionMemoryTest`, an expected failure. No test shows the load beside many small queries.
+**Cost.** A worker can exceed `memory_bytes` by another 8% and 64 MB. A query that cannot spill can lose 4.5% of `memory_bytes` to such a file,
+and then get 53200.
+
+**Test.** `CompactionMemoryTest` has a compaction and a load beside a full pool, and the expected failure. `WriteMarginTest` checks the timing
+and the amounts.

@@ -24,6 +24,7 @@ import dev.trivet.storage.file.SectionStore;
 import dev.trivet.storage.file.StorageMemory;
 import dev.trivet.storage.file.StripedFile;
 import dev.trivet.storage.file.WriteMemory;
+import dev.trivet.storage.file.WriteMemorySources;
 import dev.trivet.storage.repair.FileRewriter;
 import dev.trivet.storage.repair.LegacyLoads;
 import dev.trivet.storage.repair.ReplicaReader;
@@ -81,7 +82,6 @@ import dev.trivet.storage.write.StagingArea;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -107,8 +107,6 @@ public final class Storage implements AutoCloseable {
    * Recovers the sections on {@code disks}, then registers the handlers.
    *
    * @param resizeReservation sets storage's share of the pool, or returns false if it has no room
-   * @param awaitMemory waits until it has reserved an encoder's bytes, and returns their release
-   * @param awaitCopyMemory like {@code awaitMemory}, for copies of sections
    * @param needsAdmission whether peers may read {@link LegacyLoads} only after a coordinator's
    *     check
    */
@@ -117,8 +115,7 @@ public final class Storage implements AutoCloseable {
       List<Disk> disks,
       Sizing sizing,
       LongPredicate resizeReservation,
-      LongFunction<Runnable> awaitMemory,
-      LongFunction<Runnable> awaitCopyMemory,
+      WriteMemorySources memorySources,
       BufferCache cache,
       CpuScheduler cpu,
       boolean needsAdmission) {
@@ -139,10 +136,15 @@ public final class Storage implements AutoCloseable {
     scanResources =
         new ScanResources(
             store, disks, replicas, cache, new ScanBuffers(sizing), new SharedDeletions(sizing), 0);
-    WriteMemory writeMemory = new WriteMemory(sizing, awaitMemory);
+    WriteMemory writeMemory = new WriteMemory(sizing, memorySources.files());
     sealer =
         new LoadSealer(
-            staging, store, new EncoderSlots(sizing, awaitMemory), writeMemory, sizing, cpu);
+            staging,
+            store,
+            new EncoderSlots(sizing, memorySources.encoders()),
+            writeMemory,
+            sizing,
+            cpu);
     appendPermits = new AppendPermits(staging, sizing);
     transport.registerForTokens(AppendPermits.AcquirePermit.class, this::acquirePermit);
     transport.registerForTokens(AppendRows.class, this::appendRows);
@@ -161,13 +163,21 @@ public final class Storage implements AutoCloseable {
     // With a limit of its own, a copy does not queue behind a compaction that waits for a query.
     SectionCopier copier =
         new SectionCopier(
-            store, replicas, new WriteMemory(sizing, awaitCopyMemory), sizing, maintenanceAccount);
+            store,
+            replicas,
+            new WriteMemory(sizing, memorySources.copies()),
+            sizing,
+            maintenanceAccount);
     rewriter = new FileRewriter(store, copier, maintenanceAccount);
     transport.register(CopySections.class, copier::copySections);
     // With a limit of its own, a stalled object store cannot block the seal of a load.
     BackupService backups =
         new BackupService(
-            transport, scanResources, replicas, new WriteMemory(sizing, awaitMemory), sizing);
+            transport,
+            scanResources,
+            replicas,
+            new WriteMemory(sizing, memorySources.backups()),
+            sizing);
     transport.register(BackupMessages.WriteSections.class, backups::writeSections);
     transport.register(BackupMessages.RestoreRows.class, backups::restoreRows);
     transport.registerAction(

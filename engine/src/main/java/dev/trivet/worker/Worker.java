@@ -4,7 +4,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.exchange.ExchangeService;
 import dev.trivet.execution.MemoryPool;
-import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Clock;
 import dev.trivet.io.control.NodeRates;
 import dev.trivet.io.cpu.CpuScheduler;
@@ -21,16 +20,26 @@ import dev.trivet.node.OomKillMonitor;
 import dev.trivet.node.RateService;
 import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.Storage;
+import dev.trivet.storage.file.WriteMemorySources;
 import dev.trivet.storage.scan.BufferCache;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A running worker: stores buckets and runs fragments. Several can share one JVM. */
 public final class Worker implements AutoCloseable {
   private static final Duration MEMORY_WAIT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Exceeds {@link #MEMORY_WAIT_TIMEOUT}, so that a load first preempts a large query. */
+  private static final Duration MARGIN_WAIT_TIMEOUT = Duration.ofSeconds(15);
+
+  /** The heap exceeds the pool by at least 15% and 100 MB, and {@link CopyMemory} takes 1/15. */
+  private static final double FILE_MARGIN_FRACTION = 0.08;
+
+  private static final long BUFFER_MARGIN_BYTES = 32 << 20;
 
   private final Node node;
   private final MemoryPreemptor preemptor;
@@ -51,6 +60,7 @@ public final class Worker implements AutoCloseable {
     preemptor =
         new MemoryPreemptor(
             MEMORY_WAIT_TIMEOUT, new LoadDemand(Clock.getSystemClock(), MEMORY_WAIT_TIMEOUT));
+    WriteMargin margin = new WriteMargin(memoryPool, Clock.getSystemClock(), MARGIN_WAIT_TIMEOUT);
     storage =
         node.addService(
             new Storage(
@@ -58,8 +68,12 @@ public final class Worker implements AutoCloseable {
                 node.getDisks(),
                 config.getSizing(),
                 memoryPool.createReservation()::tryResize,
-                bytes -> awaitWriteMemory(memoryPool, bytes),
-                new CopyMemory(memoryPool)::awaitMemory,
+                new WriteMemorySources(
+                    createMemorySource(
+                        memoryPool, margin, (long) (config.memoryBytes() * FILE_MARGIN_FRACTION)),
+                    createMemorySource(memoryPool, margin, BUFFER_MARGIN_BYTES),
+                    new CopyMemory(memoryPool)::awaitMemory,
+                    createMemorySource(memoryPool, margin, BUFFER_MARGIN_BYTES)),
                 cache,
                 cpu,
                 /* needsAdmission= */ true));
@@ -145,23 +159,29 @@ public final class Worker implements AutoCloseable {
         });
   }
 
+  private LongFunction<Runnable> createMemorySource(
+      MemoryPool pool, WriteMargin margin, long marginBytes) {
+    WriteMargin.Part part = new WriteMargin.Part(marginBytes);
+    return bytes -> awaitWriteMemory(pool, margin, part, bytes);
+  }
+
   /** Reserves {@code bytes} for writing a file, and returns the action that releases them. */
-  private Runnable awaitWriteMemory(MemoryPool pool, long bytes) {
-    MemoryReservation reservation = pool.awaitReservation(bytes, this::reportMemoryWait);
+  private Runnable awaitWriteMemory(
+      MemoryPool pool, WriteMargin margin, WriteMargin.Part part, long bytes) {
+    Runnable releaseMemory = margin.awaitMemory(part, bytes, this::reportMemoryWait);
     if (pool.fitsBesideQueries(bytes) || storage.getLongestClientSealNanos() == 0) {
-      return reservation::close;
+      return releaseMemory;
     }
     preemptor.loadDemand.beginWrite();
     return () -> {
-      reservation.close();
+      releaseMemory.run();
       preemptor.loadDemand.endWrite();
     };
   }
 
   /** A compaction may wait, unless a load does too, perhaps for the encoder that it holds. */
-  private boolean reportMemoryWait(long waitNanos) {
+  private void reportMemoryWait(long waitNanos) {
     preemptor.reportWait(Math.min(waitNanos, storage.getLongestClientSealNanos()));
-    return true;
   }
 
   public Node getNode() {

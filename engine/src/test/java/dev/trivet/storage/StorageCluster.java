@@ -14,6 +14,7 @@ import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Transport;
 import dev.trivet.io.network.TransportConfig;
 import dev.trivet.storage.file.StripedFile;
+import dev.trivet.storage.file.WriteMemorySources;
 import dev.trivet.storage.scan.BufferCache;
 import dev.trivet.storage.scan.ScanFilter;
 import dev.trivet.storage.scan.ScanRequest;
@@ -159,8 +160,7 @@ public final class StorageCluster implements AutoCloseable {
                 reservedBytes.set(bytes);
                 return bytes <= sizing.memoryBytes();
               },
-              _ -> () -> {},
-              _ -> () -> {},
+              new WriteMemorySources(_ -> () -> {}, _ -> () -> {}, _ -> () -> {}, _ -> () -> {}),
               cache,
               new CpuScheduler(1),
               /* needsAdmission= */ false);

@@ -1,19 +1,23 @@
 package dev.trivet.worker;
 
 import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.MemoryReservation;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.table.StorageMessages.CompactLoads;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,9 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class CompactionMemoryTest {
   private static final int LOAD_COUNT = 9;
-
-  /** Exceeds the 10 s after which a load preempts a query. */
-  private static final Duration MERGE_TIMEOUT = Duration.ofSeconds(12);
 
   /** The reservation is that of a query's operator which cannot spill. */
   @Test
@@ -51,22 +52,55 @@ class CompactionMemoryTest {
         client.execute("INSERT INTO events SELECT id FROM generate_series(1, 1000) id");
       }
       Futures.await(arrival);
-      CompletableFuture<Void> merge;
       MemoryPool pool = cluster.getWorker("worker-0").getFragments().memoryPool;
       try (MemoryReservation query = pool.createGrant(Long.MAX_VALUE).createReservation()) {
         query.resize(pool.getLimitBytes() * 9 / 10);
         release.complete(null);
-        merge =
-            CompletableFuture.runAsync(
-                () ->
-                    InProcessCluster.waitUntil(
-                        "the loads are merged", () -> countLoads(cluster) < LOAD_COUNT),
-                Thread::startVirtualThread);
-        assertBugShows(
-            2310, "TimeoutException", () -> assertThat(merge).succeedsWithin(MERGE_TIMEOUT));
+        InProcessCluster.waitUntil("the loads are merged", () -> countLoads(cluster) < LOAD_COUNT);
       }
-      Futures.await(merge);
+      client.assertRows("SELECT count(*), sum(id) FROM events", "9000|4504500");
     }
+  }
+
+  /** Each reservation is below the eighth of the pool that a preemption needs. */
+  @Test
+  void loadCompletesBesideManySmallQueries(@TempDir Path directory) throws SQLException {
+    try (InProcessCluster cluster =
+            InProcessCluster.start(directory, InProcessOptions.ofWorkers(2));
+        SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE TABLE events (id bigint); SET statement_timeout = '120s'");
+      MemoryPool pool = cluster.getWorker("worker-0").getFragments().memoryPool;
+      List<MemoryReservation> queries = new ArrayList<>();
+      for (int index = 0; index < 9; index++) {
+        queries.add(pool.createGrant(Long.MAX_VALUE).createReservation());
+        queries.getLast().resize(pool.getLimitBytes() / 10);
+      }
+      client.execute("INSERT INTO events VALUES (1), (2), (3)");
+      queries.forEach(MemoryReservation::close);
+      client.assertRows("SELECT count(*), sum(id) FROM events", "3|6");
+    }
+  }
+
+  @Test
+  void largeFileIsWrittenBesideAQueryThatHoldsAllHeadroom() {
+    MemoryPool pool = new MemoryPool(1000);
+    pool.createGrant(Long.MAX_VALUE).createReservation().resize(960);
+    WriteMargin margin = new WriteMargin(pool, Clock.getSystemClock(), Duration.ZERO);
+    AtomicInteger pollCount = new AtomicInteger();
+    assertBugShows(
+        2310,
+        "CancellationException",
+        () ->
+            margin
+                .awaitMemory(
+                    new WriteMargin.Part(80),
+                    125,
+                    _ -> {
+                      if (pollCount.incrementAndGet() > 10) {
+                        throw new CancellationException("no memory after 10 polls");
+                      }
+                    })
+                .run());
   }
 
   private static int countLoads(InProcessCluster cluster) {
