@@ -21,4 +21,5 @@ of 12, since the query itself may fill every disk; at 259d100 they counted towar
 `onlyRepeatedFailuresOfOneProcessEndAQuery`, `queryStopsUsingAWorkerThatEndsEachOfItsRuns` and `queryOutlastsThirtyBrokenConnections`.
 
 **Open.** `QueryRestartTest.queryOutlastsOneHundredBrokenConnections` is the expected failure for the limit. Restarting until `statement_timeout` would
-pass it, but would hang a statement without a timeout. Resuming a connection without ending the run was not tried.
+pass it, but would hang a statement without a timeout. No other limit ends the bug: up to its last run, a query whose
+connections break 100 times looks like one whose connections always break, and `onlyRepeatedFailuresOfOneProcessEndAQuery` requires that one to fail. Resuming a connection without ending the run was not tried.

@@ -72,4 +72,6 @@ gets only rows with valid checksums, and an error in place of a completion.
 `resultIsCompleteOnceItsFirstRowIsSent`, which was an expected failure, and `ResultMirrorTest` cover the mirror. On real processes, zeroing both files under an
 open cursor gave 58030 after 101,000 of 3M rows, and now gives all rows.
 
-`QueryRestartTest.queryOutlastsCrashesThatNoQueryCauses` is an expected failure for the remaining limit.
+`QueryRestartTest.queryOutlastsCrashesThatNoQueryCauses` is an expected failure for the remaining limit. No rule of the coordinator can pass it.
+`queryEndsAfterTwoCrashesOfWorkersThatReturn` gives it the same events, two confirmed crashes in the runs of the only query, and requires 58000, so that a
+query cannot take down a cluster. Only the crashed process could tell the two apart, and a failed allocation does not show who filled the heap.
