@@ -43,6 +43,16 @@ That keeps the old tests as strict, and means that `benchmark faults` does not c
 | `SqlParserTest` | Another unsupported statement replaces `CREATE MATERIALIZED VIEW`. | As strict |
 | The rest | New methods, layers or constructor arguments | As strict |
 
+## Tests that depended on the host's speed
+
+A model that wrote none of ce21f0c4 read it.
+
+| Test | Verdict |
+|---|---|
+| `CarrierStarvationTest` | Stricter: the same waits, and the watchdog's message. |
+| `calibrationMeasuresThrottledRates` | As strict for the estimate. It no longer runs the disk's throttle in real time. |
+| `refreshEqualsTheQueryUnderChangesAndFaults` | As strict for answers, and stricter for a hang. **Weaker for the total time,** whose limit rose from 120 s to 900 s; it took 108 s in a full run on a busy host. |
+
 ## Removed methods
 
 A number marks an expected failure of that bug. Names are shortened.

@@ -14,7 +14,7 @@ far behind dated a `DELETE` too early.
 
 **Fix.** `ClockGuard` samples the other coordinators' clocks once a second. A coordinator that is over 5 s ahead of all of them, or behind all,
 refuses transactions and reads of the past. So a transaction never gets another time than `now()` has, which excludes bug 2663. Its
-other entries, such as repairs, get the median time, or none before the first sample. The expiry uses the local time or an earlier one,
+other entries, such as repairs, get the median time if that is earlier, or none before the first sample. The expiry uses the local time or an earlier one,
 never a later one, which excludes bug 2662. Workers count only for a coordinator that runs alone.
 
 **Test.** `ClockSkewTest`.

@@ -14,7 +14,7 @@ public interface CatalogClock {
   void checkLocalClock();
 
   /**
-   * Returns the local time, or that of the other nodes if they contradict it. Returns nothing while
+   * Returns the local time, or that of the other nodes if it is far earlier. Returns nothing while
    * no comparison has been possible. Does not block.
    */
   OptionalLong findCommitMicros();

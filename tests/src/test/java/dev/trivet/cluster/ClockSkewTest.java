@@ -3,6 +3,8 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.catalog.CatalogClock;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -19,6 +21,9 @@ class ClockSkewTest extends LoadFixture {
       "SELECT id FROM sales FOR SYSTEM_TIME AS OF now() ORDER BY 1";
 
   private final Map<String, Duration> skews = new ConcurrentHashMap<>();
+
+  @SuppressWarnings("ThreadLocalUsage") // Each test has its own cluster.
+  private final ThreadLocal<Duration> threadSkew = ThreadLocal.withInitial(() -> Duration.ZERO);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
@@ -71,6 +76,26 @@ class ClockSkewTest extends LoadFixture {
     assertThat(selectRows(COORDINATOR, PRESENT_ROWS)).containsExactly("1");
   }
 
+  /** Bug 2870. The coordinator cannot tell its clock being behind from the workers' being ahead. */
+  @Test
+  void workersWithClocksFarAheadSetNoCommitTime() throws SQLException {
+    startClusterWithTables(1);
+    skews.put(COORDINATOR, Duration.ofDays(-30));
+    long commitMicros = getCatalogClock(COORDINATOR).findCommitMicros().orElseThrow();
+    assertThat(commitMicros / 1000)
+        .isLessThan(System.currentTimeMillis() - Duration.ofDays(29).toMillis());
+  }
+
+  /** Bug 2871. */
+  @Test
+  void stoppedCoordinatorConfirmsNoWrongClock() throws SQLException {
+    startClusterWithTables(3);
+    skews.put("coordinator-1", Duration.ofDays(60));
+    InProcessCluster.waitUntil("the wrong clock is sampled", () -> acceptsSkew(40));
+    cluster.killNode("coordinator-1");
+    InProcessCluster.waitUntil("its sample is discarded", () -> !acceptsSkew(40));
+  }
+
   @Test
   void stepOfAllClocksRefusesNothing() throws SQLException {
     startClusterWithTables(3);
@@ -81,12 +106,29 @@ class ClockSkewTest extends LoadFixture {
   private void startClusterWithTables(int coordinatorCount) throws SQLException {
     startCluster(InProcessOptions.ofWorkers(2).withCoordinatorCount(coordinatorCount));
     for (String nodeId : cluster.getCoordinatorIds()) {
-      cluster.setClock(nodeId, new SkewedClock(() -> skews.getOrDefault(nodeId, Duration.ZERO)));
+      cluster.setClock(nodeId, new SkewedClock(() -> skews.getOrDefault(nodeId, threadSkew.get())));
       cluster.killNode(nodeId);
     }
     cluster.getCoordinatorIds().forEach(cluster::startNode);
     cluster.waitUntilReady();
     executeSql(COORDINATOR, "CREATE TABLE sales (id int)");
+  }
+
+  /** Steps the clock only for the check, so that no other sample is judged by it. */
+  private boolean acceptsSkew(int dayCount) {
+    threadSkew.set(Duration.ofDays(dayCount));
+    try {
+      getCatalogClock(COORDINATOR).checkLocalClock();
+      return true;
+    } catch (TrivetException _) {
+      return false;
+    } finally {
+      threadSkew.remove();
+    }
+  }
+
+  private CatalogClock getCatalogClock(String nodeId) {
+    return cluster.getCoordinator(nodeId).getCatalog().getClock();
   }
 
   /** Waits for the row, because a read waits only a limited time for the buffered ones. */

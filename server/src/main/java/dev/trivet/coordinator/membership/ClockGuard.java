@@ -97,10 +97,11 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
     if (current.isEmpty()) {
       return isUsedUnchecked ? OptionalLong.of(localMicros) : OptionalLong.empty();
     }
+    // The references may be the wrong ones, and commit times never decrease again.
     return OptionalLong.of(
-        computeSkewMicros(current, localMicros) == 0
-            ? localMicros
-            : computeMedianMicros(current, localMicros));
+        computeSkewMicros(current, localMicros) > 0
+            ? Math.min(localMicros, computeMedianMicros(current, localMicros))
+            : localMicros);
   }
 
   @Override
@@ -199,11 +200,25 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
             .call(nodeId, new ReadClock())
             .thenAccept(micros -> addSample(nodeId, micros, startMicros))
             .whenComplete(
-                (_, _) -> {
+                (_, error) -> {
+                  if (error != null) {
+                    discardDissentingSample(nodeId);
+                  }
                   pendingCalls.remove(nodeId);
                   result.complete(null);
                 });
     return result;
+  }
+
+  /**
+   * An absent node with a wrong clock must not confirm a later step of this one. One that agrees
+   * still breaks a tie, and the last sample stays so that a skewed clock remains refused.
+   */
+  private synchronized void discardDissentingSample(String nodeId) {
+    Sample sample = samples.get(nodeId);
+    if (sample != null && samples.size() > 1 && computeSkewMicros(List.of(sample)) != 0) {
+      samples.remove(nodeId);
+    }
   }
 
   /** A round trip that outlasts the tolerance, as across a pause, would confirm a skewed clock. */
