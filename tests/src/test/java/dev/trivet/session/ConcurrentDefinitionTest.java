@@ -75,6 +75,9 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           TABLE orders | ALTER TABLE orders DROP price | DROP TABLE orders CASCADE
           TABLE orders | ALTER TABLE orders RENAME price TO cost | ALTER TABLE orders RENAME TO old
           TABLE order_view | ALTER TABLE orders DROP price | TRUNCATE orders
+          CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO copy TABLE orders; DROP TABLE orders CASCADE
+          CREATE TABLE copy (LIKE orders) | ALTER TABLE orders ADD cost int | ALTER TABLE orders RENAME TO old
+          CREATE TABLE copy (LIKE orders) | DROP TABLE orders CASCADE; CREATE TABLE @a.orders (price int); ALTER TABLE orders OWNER TO @user | INSERT INTO copy TABLE orders; DROP TABLE orders
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           ALTER TABLE orders DROP price | ALTER SCHEMA @a RENAME TO @old | SELECT 1
@@ -115,6 +118,9 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           TABLE @a.orders | DROP TABLE @a.orders CASCADE | TRUNCATE @b.orders
           TABLE orders | DROP TABLE @a.orders CASCADE | INSERT INTO archive TABLE orders
           TABLE secrets | REVOKE SELECT ON secrets FROM @user | TRUNCATE orders
+          CREATE TABLE copy (LIKE orders) | INSERT INTO orders VALUES (3) | INSERT INTO copy TABLE orders; DROP TABLE orders CASCADE
+          CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO orders VALUES (3)
+          ALTER TABLE orders ADD cost int; CREATE TABLE copy (LIKE orders); CREATE TABLE second (LIKE copy) | INSERT INTO archive VALUES (3) | DROP TABLE orders, copy CASCADE
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders | TRUNCATE orders | DELETE FROM @b.orders
           CREATE TABLE copy AS TABLE secret_view | DROP VIEW secret_view | SELECT 1
           CREATE TABLE copy AS TABLE secrets | REVOKE SELECT ON secret_view FROM @user; DROP TABLE secrets CASCADE | SELECT 1

@@ -25,6 +25,11 @@ public final class ObjectChanges {
     this.readSet = readSet;
   }
 
+  /** Records that a new table copies the definition of {@code sourceId}, which it may replace. */
+  public void recordDefinitionCopy(long sourceId) {
+    readSet.recordDefinitionRead(sourceId);
+  }
+
   /** Drops {@code relations} in their order, and returns the staged changes. */
   public List<Change> dropRelations(List<StoredRelation> relations, boolean cascade) {
     List<Change> changes = new ArrayList<>();

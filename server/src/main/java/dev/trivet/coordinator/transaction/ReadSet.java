@@ -37,7 +37,7 @@ final class ReadSet {
   /** By relation id, which a rename keeps. */
   private final Map<Long, Long> firstReadVersions = new HashMap<>();
 
-  /** By table id, the definition that this transaction's first query of the table saw. */
+  /** By table id, the definition that this transaction's first query or LIKE of it saw. */
   private final Map<Long, Precondition> firstReadDefinitions = new HashMap<>();
 
   /** What each committed name denoted when this transaction first queried that relation. */
@@ -115,18 +115,22 @@ final class ReadSet {
     }
     for (StoredRelation source : collectSources(relationIds, visibleState)) {
       firstReadVersions.putIfAbsent(source.id(), statementState.version());
-      statementState
-          .findRelation(source.id())
-          .ifPresent(
-              committed -> {
-                recordRelation(committed.getKey());
-                resolvedNames.recordRead(committed, statementState);
-                if (committed instanceof Table table) {
-                  firstReadDefinitions.putIfAbsent(
-                      table.id(), Precondition.SameDefinition.of(table));
-                }
-              });
+      recordDefinitionRead(source.id());
     }
+  }
+
+  /** Records the committed name and definition of a relation, but not the version of its rows. */
+  void recordDefinitionRead(long relationId) {
+    statementState
+        .findRelation(relationId)
+        .ifPresent(
+            committed -> {
+              recordRelation(committed.getKey());
+              resolvedNames.recordRead(committed, statementState);
+              if (committed instanceof Table table) {
+                firstReadDefinitions.putIfAbsent(table.id(), Precondition.SameDefinition.of(table));
+              }
+            });
   }
 
   void recordLookup(NameLookup lookup) {

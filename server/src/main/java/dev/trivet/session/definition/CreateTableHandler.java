@@ -62,8 +62,9 @@ public record CreateTableHandler(Statement.CreateTable create) implements Defini
           }
         }
         case Statement.LikeTable like -> {
-          TableConstraints copied =
-              context.resolveTable(like.table(), Privilege.SELECT).getConstraints();
+          Table source = context.resolveTable(like.table(), Privilege.SELECT);
+          transaction.getObjectChanges().recordDefinitionCopy(source.id());
+          TableConstraints copied = source.getConstraints();
           copiedDefaults.putAll(like.copiesDefaults() ? copied.defaults() : Map.of());
           copied.keys().stream()
               .filter(key -> like.copiesKeys() && key.reference() == null)
