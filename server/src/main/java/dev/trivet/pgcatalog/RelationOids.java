@@ -11,8 +11,13 @@ import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.sql.parser.SqlParser;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -53,14 +58,36 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
           .map(oid -> createRow(createKey(text), oid))
           .stream();
     }
-    return objects
+    Map<String, Integer> oidsByKey = new HashMap<>();
+    objects
         .streamRelations()
-        .flatMap(
+        .forEach(
             relation ->
-                Stream.concat(
-                        Stream.of(Integer.toString(relation.oid())),
-                        objects.listNames(relation).stream())
-                    .map(key -> createRow(key, relation.oid())));
+                listKeys(relation).forEach(key -> oidsByKey.merge(key, relation.oid(), Math::min)));
+    // A table or view takes precedence over an index, and an ambiguous key denotes no index.
+    Map<String, Set<Integer>> indexOidsByKey = new HashMap<>();
+    for (ListedKey listed : ListedKey.streamIndexes(objects).toList()) {
+      Relation index = listed.getIndex();
+      List<String> keys = listKeys(index);
+      if (objects.isVisible(listed.relation())) {
+        keys.add(escapeName(index.name()));
+      }
+      keys.forEach(
+          key -> indexOidsByKey.computeIfAbsent(key, _ -> new HashSet<>()).add(index.oid()));
+    }
+    indexOidsByKey.forEach(
+        (key, oids) -> {
+          if (oids.size() == 1) {
+            oidsByKey.putIfAbsent(key, oids.iterator().next());
+          }
+        });
+    return oidsByKey.entrySet().stream().map(entry -> createRow(entry.getKey(), entry.getValue()));
+  }
+
+  private List<String> listKeys(Relation relation) {
+    List<String> keys = new ArrayList<>(objects.listNames(relation));
+    keys.add(Integer.toString(relation.oid()));
+    return keys;
   }
 
   /** Returns what {@code regclassout} gives for the relation {@code text}, if that exists. */

@@ -60,7 +60,10 @@ final class CatalogFunctions {
         context
             .getParameters()
             .bindWithoutInference(() -> context.getTyping().castExplicitly(name, DataType.TEXT));
-    return bindCall("regclassin", List.of(text)).orElseThrow();
+    // An OID without a relation is a valid regclass, for which the functions return NULL.
+    String function =
+        context.getObjectIdentifiers().isRelationName(name) ? "to_regclass" : "regclassin";
+    return bindCall(function, List.of(text)).orElseThrow();
   }
 
   /** Makes a cast raise an error for a name that has no {@code oid}. */

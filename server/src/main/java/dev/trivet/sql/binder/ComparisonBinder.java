@@ -112,6 +112,7 @@ final class ComparisonBinder {
             Subquery.Kind.SCALAR,
             subquery,
             first,
+            operator,
             (left, right) -> compareRows(operator, left, right))
         : compareRows(operator, bindRow(first), bindRow(last));
   }
@@ -250,7 +251,8 @@ final class ComparisonBinder {
         };
     if (quantified.source() instanceof SqlExpression.Subquery subquery) {
       Expression test =
-          compareWithSubquery(Subquery.Kind.ANY, subquery, quantified.operand(), comparator);
+          compareWithSubquery(
+              Subquery.Kind.ANY, subquery, quantified.operand(), operator, comparator);
       return quantified.all() ? negate(test) : test;
     }
     List<Expression> operand = bindRow(quantified.operand());
@@ -283,6 +285,7 @@ final class ComparisonBinder {
       Subquery.Kind kind,
       SqlExpression.Subquery subquery,
       SqlExpression operandSyntax,
+      String operator,
       RowComparator comparator) {
     // As in PostgreSQL, the subquery decides a shared parameter's type.
     Relation rows = expressions.bindSubquery(subquery.query());
@@ -295,8 +298,9 @@ final class ComparisonBinder {
               + " columns",
           subquery.position());
     }
-    Expression comparison = comparator.compare(operand, List.copyOf(rows.columns()));
-    return context.getPlans().addSubquery(new Subquery(kind, rows.plan(), comparison));
+    Relation compared = context.getObjectIdentifiers().convertComparedRows(operator, rows, operand);
+    Expression comparison = comparator.compare(operand, List.copyOf(compared.columns()));
+    return context.getPlans().addSubquery(new Subquery(kind, compared.plan(), comparison));
   }
 
   private List<Expression> bindRow(SqlExpression operand) {

@@ -12,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,6 +151,31 @@ final class ObjectIdentifiers {
         .normalizeRelationName(String.valueOf(literal.bytesValue()))
         .map(name -> Expression.Constant.ofString(DataType.TEXT, name))
         .orElse(literal);
+  }
+
+  /**
+   * Applies {@link #convertComparedValue} to the columns of a subquery that is compared with {@code
+   * operand}. The lookup of a name is a join, so it must be a part of the subquery's plan.
+   */
+  Relation convertComparedRows(String operator, Relation rows, List<Expression> operand) {
+    if (!hasRecords() || !EQUALITY_OPERATORS.contains(operator)) {
+      return rows;
+    }
+    List<Expression> values =
+        IntStream.range(0, operand.size())
+            .mapToObj(index -> convertComparedValue(rows.columns().get(index), operand.get(index)))
+            .toList();
+    if (values.equals(List.<Expression>copyOf(rows.columns()))) {
+      return rows;
+    }
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), rows.plan());
+    List<Column> columns = builder.addDistinctColumns(values, rows.names());
+    return Relation.of(builder.getPlan(), columns, rows.names());
+  }
+
+  /** Returns whether {@code value} is a cast of an OID to {@code regclass}. */
+  boolean isRelationName(Expression value) {
+    return "regclassin".equals(findFunction(value));
   }
 
   /** Returns {@code value} as a plain number if it is an object identifier. */
