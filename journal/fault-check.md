@@ -266,3 +266,18 @@ A tester (a model) who wrote none of the code ran `siltmark-240` at ed7b5aa7, wi
 
 Two earlier loads of the random layout failed with 40001, after kills of both workers of a bucket ([bug 2317](bugs/bug-2317-rolling-restart-fails-a-load.md)). One query restarted 12 times without
 resuming, and ended only after the faults, at 224 s. None of 33 runs without a fault took 20 times its prediction, which is too few to confirm the fix of bug 1420.
+
+## The result cache, undo and restores in `benchmark faults`
+
+`--result-cache` and `--retention-seconds` add clients with an exact model of their own table. Their checks must hold on a slow host:
+
+| Risk | Rule |
+|---|---|
+| A write has an unknown outcome | The client starts a new table, with a new backup location. |
+| The retention ends before a slow read | An expiry violates `UNDO` only if an upper bound of the rows' age is below the retention. |
+| It ends during an `UNDROP`, which gives `40001` | That is an expiry too. The first version of the check reported it as a violation. |
+| A coordinator restarts between two runs of a query | Both use one connection. |
+| `system.queries` has lost the runs | The outcome is unknown, and is not judged. |
+| All reads of the past expire | A final cycle, with a retention of an hour, supplies the counts that the test asserts. |
+
+Two planted bugs were found: a cache that compares only row counts, which `benchmark differential` found too, and a retention that ends at once.

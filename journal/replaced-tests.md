@@ -10,7 +10,7 @@ between a5db98fe and fdb547d8, and the 32 test methods of 4b242d6e that no longe
 | `LateMountTest.loadAvoidsMountPointsWithThePartsOfAnEarlierAbsence` | It passed without a record of the disks. 4d0758a1 kept its name and gave it one. | The old case is restored. It failed until the fix of [bug 1410](bugs/bug-1410-upgrade-accepts-a-mount-point-with-old-parts.md). |
 | `MoveSpaceTest` without holes | 4b242d6e modelled one file for each load and worker. The model now has files of the new, bounded size, which an upgraded cluster lacks. | [Bug 1411](bugs/bug-1411-large-old-files-without-holes.md) |
 | `ClusterFixture.startCluster` | It set the retention to 0 for every test, and added a commit after each first start. | Only classes with `@WithoutRetention` do that now. The others passed one run with the default. |
-| `benchmark faults`, `SeededFaultTest` | The leak check is unchanged, but the retention ends only after the faults. So the files of removed rows are no longer deleted during faults, where a premature deletion would show. Merged files still are. | Open. Some seeds should run with a retention of 0. |
+| `benchmark faults`, `SeededFaultTest` | The leak check is unchanged, but the retention ends only after the faults. So the files of removed rows are no longer deleted during faults, where a premature deletion would show. Merged files still are. | Closed: `--retention-seconds` deletes them during faults, and `SeededFaultTest.cachedAndRetainedRowsMatchTheModel` runs with 3 s. |
 | `LowFreeSpaceTest` | No case copied a deleted section whose old bytes are damaged. | Restored, and passes |
 | `DiskFailureTest` | No case had one absent disk of three. | Restored in `LateMountTest`, and passes |
 | Bind mounts | The tests inject the file system's id, so none shows that `FileSystemId` distinguishes a bind mount. The old test was an expected failure. | Open. It needs the privilege to mount. |

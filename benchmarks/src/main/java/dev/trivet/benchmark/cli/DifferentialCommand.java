@@ -9,6 +9,7 @@ import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.SqlUrl;
+import dev.trivet.optimizer.incremental.DerivedPlans;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,7 +100,14 @@ final class DifferentialCommand implements Callable<Integer> {
     InProcessOptions shape =
         DifferentialTester.describeCluster(workerCount, laneCount, assumedBytesPerSecond);
     try (InProcessCluster cluster = InProcessCluster.start(directory, shape)) {
-      return runTester(SqlUrl.parse(cluster.getUrl()));
+      int exitCode = runTester(SqlUrl.parse(cluster.getUrl()));
+      long errorCount = DerivedPlans.getInternalErrorCount();
+      if (errorCount > 0) {
+        System.out.println(
+            errorCount + " plans of the result cache failed with XX000; see the log");
+        return 1;
+      }
+      return exitCode;
     } finally {
       Directories.deleteRecursively(directory);
     }
@@ -119,6 +127,10 @@ final class DifferentialCommand implements Callable<Integer> {
     // Some shapes need several workers with unequal disks, which another cluster may lack.
     if (url == null && workerCount > 1 && !tester.findUnusedShapes().isEmpty()) {
       System.out.println("forced optimizations that never ran: " + tester.findUnusedShapes());
+      return 1;
+    }
+    if (!tester.findUnusedCacheOutcomes().isEmpty()) {
+      System.out.println("result cache outcomes of no query: " + tester.findUnusedCacheOutcomes());
       return 1;
     }
     return report.failureCount() == 0 ? 0 : 1;

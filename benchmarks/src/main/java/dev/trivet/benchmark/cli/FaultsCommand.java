@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import dev.trivet.benchmark.ManagedCluster;
 import dev.trivet.benchmark.faults.FaultKind;
+import dev.trivet.benchmark.faults.FaultOptions;
 import dev.trivet.benchmark.faults.FaultRun;
 import dev.trivet.benchmark.faults.FaultTarget;
 import dev.trivet.benchmark.faults.HistoryChecker;
@@ -28,6 +29,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** {@code trivet benchmark faults}. */
@@ -89,6 +91,18 @@ final class FaultsCommand implements Callable<Integer> {
           "Strike another node during each fault, and add a client whose updates and deletions last.")
   boolean overlapsFaults;
 
+  @Option(
+      names = "--result-cache",
+      description = "Add clients that repeat queries with the result cache on.")
+  boolean usesResultCache;
+
+  @Option(
+      names = "--retention-seconds",
+      paramLabel = "N",
+      description = "Set trivet.retention, and add clients that check AS OF, UNDROP and restores.",
+      showDefaultValue = Visibility.NEVER)
+  @Nullable Integer retentionSeconds;
+
   @Option(names = "--base-port", paramLabel = "N", description = "The first port of --profile.")
   int basePort = LocalCluster.DEFAULT_BASE_PORT;
 
@@ -111,6 +125,14 @@ final class FaultsCommand implements Callable<Integer> {
     if (saturatesHost && mode.profile == null) {
       throw new TrivetException(SqlState.INVALID_PARAMETER_VALUE, "--saturate needs --profile");
     }
+    if (retentionSeconds != null) {
+      DifferentialCommand.checkRange("--retention-seconds", retentionSeconds, 0, 3600);
+      if (mode.url != null) {
+        throw new TrivetException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "--retention-seconds cannot be used with --url, because it would delete that cluster's retained rows");
+      }
+    }
     Files.createDirectories(outputDirectory);
     int failedCount = 0;
     for (int index = 0; index < scheduleCount; index++) {
@@ -121,7 +143,11 @@ final class FaultsCommand implements Callable<Integer> {
   }
 
   private boolean runSchedule(long seed) throws IOException {
-    FaultRun run = new FaultRun(seed, outputDirectory.resolve("seed-" + seed + ".jsonl"));
+    FaultOptions options =
+        new FaultOptions(
+            usesResultCache,
+            retentionSeconds == null ? null : Duration.ofSeconds(retentionSeconds));
+    FaultRun run = new FaultRun(seed, outputDirectory.resolve("seed-" + seed + ".jsonl"), options);
     if (mode.url != null) {
       SqlUrl _ = SqlUrl.parse(mode.url);
       run.runClients(mode.url, Duration.ofSeconds(seconds));
@@ -140,6 +166,7 @@ final class FaultsCommand implements Callable<Integer> {
     boolean passed = checkHistory(run.historyFile());
     if (passed) {
       Directories.deleteRecursively(directory);
+      Directories.deleteRecursively(run.getBackupDirectory());
     }
     return passed;
   }

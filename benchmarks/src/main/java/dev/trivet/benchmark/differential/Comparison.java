@@ -21,7 +21,11 @@ record Comparison(Kind kind, String detail, StatementResult expected, StatementR
     WRONG_TYPE_MODIFIER,
     MISSING_ERROR,
     UNEXPECTED_ERROR,
-    WRONG_SQLSTATE;
+    WRONG_SQLSTATE,
+    /** Trivet answered with XX000, whatever PostgreSQL did. */
+    INTERNAL_ERROR,
+    /** The result cache did not answer a repeated query. */
+    MISSING_CACHE_HIT;
 
     boolean isFailure() {
       return compareTo(WRONG_VALUE) >= 0;

@@ -2,6 +2,7 @@ package dev.trivet.benchmark.differential;
 
 import dev.trivet.benchmark.Answer;
 import dev.trivet.benchmark.AnswerVerifier;
+import dev.trivet.benchmark.CacheOutcomes;
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.differential.Outcome.Verdict;
 import dev.trivet.columnar.SqlState;
@@ -10,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One connection to Trivet and one to the reference, which hold the same tables. */
 final class DatabasePair implements AutoCloseable {
@@ -18,9 +20,13 @@ final class DatabasePair implements AutoCloseable {
   private static final String RESET_SESSION =
       "RESET ALL; SET trivet.result_cache = off; SET statement_timeout = '60s'";
 
+  /** The cache serves only queries with the default planner settings. */
+  static final String ENABLE_CACHE = RESET_SESSION + "; SET trivet.result_cache = on";
+
   private final Connection trivet;
   private final Connection reference;
   private List<GeneratedTable> tables = List.of();
+  private boolean hasChangedRows;
 
   DatabasePair(Connection trivet, Connection reference) {
     this.trivet = trivet;
@@ -39,7 +45,34 @@ final class DatabasePair implements AutoCloseable {
 
   Outcome run(TestCase testCase) throws SQLException {
     replaceTables(testCase.tables());
-    String query = testCase.query().toString();
+    return compareAnswers(
+        testCase.query().toString(),
+        RESET_SESSION + ";" + String.join(";", testCase.settings()),
+        null);
+  }
+
+  /** Runs {@code query} twice with the result cache, on the rows that the tables have now. */
+  Outcome runCached(Sql query, CacheCoverage coverage) throws SQLException {
+    return compareAnswers(query.toString(), ENABLE_CACHE, coverage);
+  }
+
+  /** Loads {@code newTables}, and returns steps for {@link #applyChanges}. */
+  List<ChangeGenerator.Step> generateChanges(long seed, List<GeneratedTable> newTables)
+      throws SQLException {
+    replaceTables(newTables);
+    return ChangeGenerator.generateSteps(seed, newTables, reference);
+  }
+
+  void applyChanges(ChangeGenerator.Step step) throws SQLException {
+    hasChangedRows = true;
+    for (String statement : step.statements()) {
+      Jdbc.execute(trivet, RESET_SESSION + ";" + statement);
+      Jdbc.execute(reference, statement);
+    }
+  }
+
+  private Outcome compareAnswers(String query, String settings, @Nullable CacheCoverage coverage)
+      throws SQLException {
     Answer expected;
     try {
       // The limit keeps a join that explodes out of this process's memory.
@@ -50,12 +83,21 @@ final class DatabasePair implements AutoCloseable {
     } catch (SQLException e) {
       return new Outcome(Verdict.SKIPPED, String.valueOf(e.getMessage()));
     }
-    Jdbc.execute(trivet, RESET_SESSION + ";" + String.join(";", testCase.settings()));
+    Jdbc.execute(trivet, settings);
     try {
-      Answer actual = Answer.fetch(trivet, query);
-      return new AnswerVerifier(query, expected)
-          .findDifference(actual)
-          .map(difference -> new Outcome(Verdict.WRONG_ANSWER, difference))
+      AnswerVerifier verifier = new AnswerVerifier(query, expected);
+      for (int run = 0; run < (coverage == null ? 1 : 2); run++) {
+        Optional<String> difference = verifier.findDifference(Answer.fetch(trivet, query));
+        if (difference.isPresent()) {
+          return new Outcome(Verdict.WRONG_ANSWER, difference.get());
+        }
+      }
+      Optional<String> cacheFailure =
+          coverage == null
+              ? Optional.empty()
+              : coverage.addOutcomes(CacheOutcomes.read(trivet), expected.rows().size());
+      return cacheFailure
+          .map(detail -> new Outcome(Verdict.ERROR, detail))
           .orElse(
               new Outcome(
                   expected.rows().isEmpty() ? Verdict.EQUAL_EMPTY : Verdict.EQUAL_ROWS, ""));
@@ -96,14 +138,19 @@ final class DatabasePair implements AutoCloseable {
   }
 
   private void replaceTables(List<GeneratedTable> newTables) throws SQLException {
-    if (newTables.equals(tables)) {
+    if (newTables.equals(tables) && !hasChangedRows) {
       return;
     }
     Jdbc.execute(trivet, RESET_SESSION);
     for (GeneratedTable table : tables.reversed()) {
       Jdbc.execute(trivet, table.getDropStatement());
       Jdbc.execute(reference, table.getDropStatement());
+      if (hasChangedRows) {
+        Jdbc.execute(trivet, ChangeGenerator.formatCopyDrop(table));
+        Jdbc.execute(reference, ChangeGenerator.formatCopyDrop(table));
+      }
     }
+    hasChangedRows = false;
     tables = newTables;
     for (GeneratedTable table : newTables) {
       Jdbc.execute(trivet, String.join(";", table.getCreateStatements(true)));

@@ -1,5 +1,7 @@
 package dev.trivet.benchmark.differential;
 
+import static java.util.function.Predicate.not;
+
 import dev.trivet.benchmark.differential.Outcome.Verdict;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.io.Futures;
@@ -10,9 +12,15 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -31,6 +39,14 @@ public final class DifferentialTester {
   /** Each seed that is a multiple of this also has a query of the {@link StarGenerator}. */
   private static final int STAR_SEED_INTERVAL = 3;
 
+  /** Each other seed that is a multiple of this has a star query with a {@code char(n)} key. */
+  private static final int PADDED_KEY_SEED_INTERVAL = 14;
+
+  /** A shorter run, such as one that repeats a failure, need not reach each shape or outcome. */
+  private static final int MIN_COVERING_QUERY_COUNT = 100;
+
+  private static final int MAX_EXTRA_QUERY_COUNT = 400;
+  private static final int EXTRA_QUERIES_PER_SCHEMA = 50;
   private static final int MAX_FAILURE_COUNT = 20;
 
   private final SqlUrl cluster;
@@ -40,6 +56,7 @@ public final class DifferentialTester {
   private final Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
   private final Map<String, Integer> refusals = new TreeMap<>();
   private final ShapeCoverage coverage = new ShapeCoverage();
+  private final CacheCoverage cacheCoverage = new CacheCoverage();
   private final AtomicLong nextSchemaSeed;
 
   /** The queries have the seeds from {@code firstSeed}; failures go to {@code outputDirectory}. */
@@ -84,9 +101,15 @@ public final class DifferentialTester {
           .mapToObj(_ -> clients.submit(() -> runSchemas(reference)))
           .toList()
           .forEach(Futures::await);
+      if (requiresCoverage()) {
+        runUnusedShapes(reference);
+      }
+    } catch (SQLException e) {
+      throw SqlUrl.translateError(e);
     }
     refusals.forEach((message, count) -> output.println(count + " refused: " + message));
     coverage.printCounts(output);
+    cacheCoverage.printCounts(output);
     output.println(counts);
     int nonEmptyCount = counts.getOrDefault(Verdict.EQUAL_ROWS, 0);
     return new Report(
@@ -95,9 +118,18 @@ public final class DifferentialTester {
         getFailureCount());
   }
 
-  /** Returns the optimizations that never ran, although many queries of the run forced them. */
+  /** Returns the optimizations that never ran, although queries of the run forced them. */
   public List<String> findUnusedShapes() {
-    return coverage.findUnusedShapes();
+    return requiresCoverage() ? coverage.findUnusedShapes() : List.of();
+  }
+
+  /** Returns those of {@code hit} and {@code incremental} that no query had as its outcome. */
+  public List<String> findUnusedCacheOutcomes() {
+    return requiresCoverage() ? cacheCoverage.findUnusedOutcomes() : List.of();
+  }
+
+  private boolean requiresCoverage() {
+    return options.queryCount() >= MIN_COVERING_QUERY_COUNT;
   }
 
   private @Nullable Void runSchemas(Reference reference) throws SQLException, IOException {
@@ -111,48 +143,131 @@ public final class DifferentialTester {
       long first = Math.max(options.firstSeed(), schemaSeed * QUERIES_PER_SCHEMA);
       long end = Math.min(endSeed, (schemaSeed + 1) * QUERIES_PER_SCHEMA);
       try (DatabasePair databases = new DatabasePair(cluster.connect(), reference.connect())) {
+        Map<String, TestCase> equalCases = new LinkedHashMap<>();
         for (long seed = first; seed < end && getFailureCount() < MAX_FAILURE_COUNT; seed++) {
-          runQuery(databases, tables, seed);
+          runCase(databases, drawCase(databases, tables, seed), "seed-" + seed, equalCases);
         }
+        repeatWithCache(databases, equalCases, schemaSeed);
+        equalCases.clear();
         List<GeneratedTable> star =
             new StarGenerator(new Choices(~schemaSeed), prefix).generateTables();
         for (long seed = first; seed < end && getFailureCount() < MAX_FAILURE_COUNT; seed++) {
+          StarGenerator generator = new StarGenerator(new Choices(seed), prefix);
+          String name = "seed-" + seed + "-star";
           if (seed % STAR_SEED_INTERVAL == 0) {
-            runCase(
-                databases,
-                new StarGenerator(new Choices(seed), prefix).generateCase(star),
-                "seed-" + seed + "-star.sql");
+            runCase(databases, generator.generateCase(star), name, equalCases);
+          } else if (seed % PADDED_KEY_SEED_INTERVAL == 0) {
+            runCase(databases, generator.generatePaddedKeyCase(star), name, equalCases);
           }
         }
+        repeatWithCache(databases, equalCases, ~schemaSeed);
       }
     }
     return null;
   }
 
-  private void runQuery(DatabasePair databases, List<GeneratedTable> tables, long seed)
-      throws SQLException, IOException {
-    Choices choices = new Choices(seed);
-    TestCase testCase = generateCase(choices, tables);
-    if (!databases.returnsRows(testCase)) {
-      // An empty answer shows few faults, and about half of all drawn queries have one.
-      testCase = generateCase(choices, tables);
+  /**
+   * Forces each shape that has not run yet in further queries, until it runs. So a run fails only
+   * for a shape that the generators do not reach, and not for a rare one.
+   */
+  private void runUnusedShapes(Reference reference) throws SQLException, IOException {
+    String prefix = "f" + Long.toUnsignedString(options.firstSeed()) + "_";
+    try (DatabasePair databases = new DatabasePair(cluster.connect(), reference.connect())) {
+      List<GeneratedTable> tables = List.of();
+      for (int index = 0; index < MAX_EXTRA_QUERY_COUNT && getFailureCount() == 0; index++) {
+        List<String> shapes = coverage.findUnusedShapes();
+        if (shapes.isEmpty()) {
+          return;
+        }
+        long seed = options.firstSeed() + index;
+        boolean isStar = index / EXTRA_QUERIES_PER_SCHEMA % 2 == 0;
+        if (index % EXTRA_QUERIES_PER_SCHEMA == 0) {
+          tables =
+              isStar
+                  ? new StarGenerator(new Choices(~seed), prefix).generateTables()
+                  : new SchemaGenerator(new Choices(~seed), prefix).generateTables();
+        }
+        TestCase testCase =
+            isStar
+                ? new StarGenerator(new Choices(seed), prefix).generateCase(tables)
+                : drawCase(databases, tables, seed);
+        for (String shape : shapes) {
+          runCase(
+              databases,
+              ShapeCoverage.forceShape(testCase, shape),
+              "seed-" + seed + "-" + shape,
+              new HashMap<>());
+        }
+      }
     }
-    runCase(databases, testCase, "seed-" + seed + ".sql");
   }
 
-  private void runCase(DatabasePair databases, TestCase testCase, String fileName)
+  private TestCase drawCase(DatabasePair databases, List<GeneratedTable> tables, long seed)
+      throws SQLException {
+    Choices choices = new Choices(seed);
+    TestCase testCase = generateCase(choices, tables);
+    // An empty answer shows few faults, and about half of all drawn queries have one.
+    return databases.returnsRows(testCase) ? testCase : generateCase(choices, tables);
+  }
+
+  /** Adds {@code testCase} to {@code equalCases} if both databases give the same answer. */
+  private void runCase(
+      DatabasePair databases, TestCase testCase, String name, Map<String, TestCase> equalCases)
       throws SQLException, IOException {
     Outcome outcome = databases.run(testCase);
-    if (outcome.verdict() == Verdict.EQUAL_ROWS || outcome.verdict() == Verdict.EQUAL_EMPTY) {
+    if (outcome.verdict().isEqual()) {
+      equalCases.put(name, testCase);
       outcome = databases.countShapes(testCase, coverage).orElse(outcome);
     }
     countOutcome(outcome);
     if (outcome.verdict().isFailure()) {
-      Path file = Files.createDirectories(options.outputDirectory()).resolve(fileName);
-      output.println(file + ": " + outcome.verdict() + ": " + outcome.detail());
-      Files.writeString(file, testCase.formatScript(outcome.detail()));
+      Path file = writeFailure(name, testCase, outcome);
       Files.writeString(file, new Shrinker(databases::run, testCase, outcome).shrink());
     }
+  }
+
+  /** Repeats {@code cases}, which share their tables, after each of a series of changes. */
+  private void repeatWithCache(DatabasePair databases, Map<String, TestCase> cases, long seed)
+      throws SQLException, IOException {
+    if (cases.isEmpty()) {
+      return;
+    }
+    List<GeneratedTable> tables = cases.values().iterator().next().tables();
+    List<ChangeGenerator.Step> steps = databases.generateChanges(seed, tables);
+    Set<String> failedNames = new HashSet<>();
+    for (int index = 0; index < steps.size() && getFailureCount() < MAX_FAILURE_COUNT; index++) {
+      databases.applyChanges(steps.get(index));
+      for (String name : cases.keySet().stream().filter(not(failedNames::contains)).toList()) {
+        Sql query = Objects.requireNonNull(cases.get(name)).query();
+        Outcome outcome = databases.runCached(query, cacheCoverage);
+        if (outcome.verdict().isFailure()) {
+          countOutcome(outcome);
+          failedNames.add(name);
+          writeFailure(
+              name + "-cached",
+              createCachedCase(tables, steps.subList(0, index + 1), query),
+              new Outcome(
+                  outcome.verdict(), "after " + steps.get(index).name() + ": " + outcome.detail()));
+        }
+      }
+    }
+  }
+
+  /** Returns a case whose script runs {@code query} after each of {@code steps}. */
+  private static TestCase createCachedCase(
+      List<GeneratedTable> tables, List<ChangeGenerator.Step> steps, Sql query) {
+    List<String> statements = new ArrayList<>(List.of(DatabasePair.ENABLE_CACHE));
+    for (ChangeGenerator.Step step : steps) {
+      statements.addAll(step.statements());
+      statements.add(query.toString());
+    }
+    return new TestCase(tables, statements, query);
+  }
+
+  private Path writeFailure(String name, TestCase testCase, Outcome outcome) throws IOException {
+    Path file = Files.createDirectories(options.outputDirectory()).resolve(name + ".sql");
+    output.println(file + ": " + outcome.verdict() + ": " + outcome.detail());
+    return Files.writeString(file, testCase.formatScript(outcome.detail()));
   }
 
   private TestCase generateCase(Choices choices, List<GeneratedTable> tables) {

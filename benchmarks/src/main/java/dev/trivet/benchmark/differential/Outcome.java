@@ -17,6 +17,10 @@ record Outcome(Verdict verdict, String detail) {
     boolean isFailure() {
       return this == WRONG_ANSWER || this == ERROR;
     }
+
+    boolean isEqual() {
+      return this == EQUAL_ROWS || this == EQUAL_EMPTY;
+    }
   }
 
   /** Returns whether {@code other} shows the same fault, as far as the messages tell. */

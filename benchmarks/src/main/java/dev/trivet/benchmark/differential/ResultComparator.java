@@ -3,6 +3,7 @@ package dev.trivet.benchmark.differential;
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.differential.Comparison.Kind;
 import dev.trivet.benchmark.differential.StatementResult.Column;
+import dev.trivet.columnar.SqlState;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -41,6 +42,9 @@ record ResultComparator(Connection reference, StatementResult expected, Statemen
   }
 
   private Kind classifyErrors() {
+    if (actual.sqlState().equals(SqlState.INTERNAL_ERROR.getCode())) {
+      return Kind.INTERNAL_ERROR;
+    }
     if (expected.sqlState().equals(actual.sqlState())) {
       return Kind.EQUAL_ERROR;
     }

@@ -1,5 +1,6 @@
 package dev.trivet.benchmark.differential;
 
+import dev.trivet.benchmark.CacheOutcomes;
 import dev.trivet.benchmark.Jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 /** Runs scripts on one connection to Trivet and one to PostgreSQL. */
 final class ScriptRunner implements AutoCloseable {
   private static final Pattern RELATION =
-      Pattern.compile("\\b(samples|extremes|created|viewed|base)\\b");
+      Pattern.compile("\\b(samples|extremes|samples_rows|extremes_rows|created|viewed|base)\\b");
 
   private final Connection trivet;
   private final Connection reference;
@@ -48,11 +49,32 @@ final class ScriptRunner implements AutoCloseable {
     return comparisons;
   }
 
+  /** Replaces Trivet's settings with the defaults, and turns its result cache on. */
+  void enableCache() throws SQLException {
+    Jdbc.execute(trivet, DatabasePair.ENABLE_CACHE);
+  }
+
+  /** Runs the query of {@code script}, which {@link #run} has just run, again on Trivet. */
+  Comparison repeatQuery(Script script, Comparison firstRun, CacheCoverage coverage)
+      throws SQLException {
+    StatementResult expected = firstRun.expected();
+    StatementResult actual =
+        StatementResult.fetch(trivet, renameRelations(script.listStatements().getLast()));
+    Comparison comparison = new ResultComparator(reference, expected, actual).compare();
+    if (!comparison.isEqual()) {
+      return comparison;
+    }
+    return coverage
+        .addOutcomes(CacheOutcomes.read(trivet), actual.rows().size())
+        .map(detail -> new Comparison(Comparison.Kind.MISSING_CACHE_HIT, detail, expected, actual))
+        .orElse(comparison);
+  }
+
   @Override
   public void close() throws SQLException {
     try (trivet;
         reference) {
-      executeOnBoth("DROP TABLE IF EXISTS samples, extremes CASCADE");
+      executeOnBoth("DROP TABLE IF EXISTS samples, extremes, samples_rows, extremes_rows CASCADE");
     }
   }
 
@@ -67,7 +89,7 @@ final class ScriptRunner implements AutoCloseable {
         : comparison;
   }
 
-  private void executeOnBoth(String sql) throws SQLException {
+  void executeOnBoth(String sql) throws SQLException {
     Jdbc.execute(reference, renameRelations(sql));
     Jdbc.execute(trivet, renameRelations(sql));
   }

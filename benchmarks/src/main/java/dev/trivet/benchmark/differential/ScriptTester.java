@@ -1,6 +1,7 @@
 package dev.trivet.benchmark.differential;
 
 import dev.trivet.benchmark.Jdbc;
+import dev.trivet.benchmark.differential.Comparison.Kind;
 import dev.trivet.benchmark.differential.DifferentialTester.Options;
 import dev.trivet.benchmark.differential.DifferentialTester.Report;
 import dev.trivet.benchmark.differential.ScriptShrinker.Finding;
@@ -11,21 +12,41 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares generated scripts with PostgreSQL. A seed alone decides a script and its tables. */
 public final class ScriptTester {
   private static final int SCRIPTS_PER_TABLE_SEED = 200;
+  private static final Pattern TABLE_QUERY =
+      Pattern.compile("(?s)\\s*(SELECT|WITH|\\().*\\b(samples|extremes)\\b.*");
+
+  /**
+   * A reload of half of the rows, an append of the others, and an update that permutes the ids. The
+   * reload has two loads, so that small aggregates store a state at once.
+   */
+  private static final List<String> TABLE_CHANGES =
+      List.of(
+          """
+          CREATE TABLE {table}_rows AS SELECT * FROM {table}; TRUNCATE {table};
+          INSERT INTO {table} SELECT * FROM {table}_rows WHERE id % 4 = 0;
+          INSERT INTO {table} SELECT * FROM {table}_rows WHERE id % 4 = 1""",
+          "INSERT INTO {table} SELECT * FROM {table}_rows WHERE id % 4 > 1",
+          "UPDATE {table} SET id = (SELECT max(id) FROM {table}_rows) - id");
 
   private final SqlUrl cluster;
   private final Options options;
   private final PrintStream output;
   private final Grammar grammar = new Grammar();
   private final ScriptReport report = new ScriptReport();
+  private final CacheCoverage cacheCoverage = new CacheCoverage();
 
   public ScriptTester(SqlUrl cluster, Options options, PrintStream output) {
     this.cluster = cluster;
@@ -45,7 +66,13 @@ public final class ScriptTester {
           .toList()
           .forEach(Futures::await);
     }
+    cacheCoverage.printCounts(output);
     return report.printSummary(output);
+  }
+
+  /** Returns those of {@code hit} and {@code incremental} that no query had as its outcome. */
+  List<String> findUnusedCacheOutcomes() {
+    return cacheCoverage.findUnusedOutcomes();
   }
 
   private static void defineAggregates(Reference reference) {
@@ -68,16 +95,51 @@ public final class ScriptTester {
     try (ScriptRunner runner =
         new ScriptRunner(Jdbc.disableResultCache(cluster.connect()), reference.connect())) {
       runner.createTables(grammar, tables);
+      Map<Long, Script> queries = new TreeMap<>();
       for (long seed = firstSeed; seed < endSeed; seed++) {
-        runScript(runner, tables, seed);
+        Script script = new ScriptGenerator(grammar, seed).generateScript();
+        if (runScript(runner, tables, script, seed).kind() == Kind.EQUAL && isTableQuery(script)) {
+          queries.put(seed, script);
+        }
       }
+      repeatWithCache(runner, tables, queries);
     }
     return null;
   }
 
-  private void runScript(ScriptRunner runner, SampleTables tables, long seed)
+  private static boolean isTableQuery(Script script) {
+    List<String> statements = script.listStatements();
+    return statements.size() == 2 && TABLE_QUERY.matcher(statements.getLast()).matches();
+  }
+
+  /** Repeats {@code queries}, by seed, after each of {@link #TABLE_CHANGES}. */
+  private void repeatWithCache(ScriptRunner runner, SampleTables tables, Map<Long, Script> queries)
       throws SQLException, IOException {
-    Script script = new ScriptGenerator(grammar, seed).generateScript();
+    runner.enableCache();
+    List<String> statements = new ArrayList<>(List.of(DatabasePair.ENABLE_CACHE));
+    for (String change : TABLE_CHANGES) {
+      for (String tableName : List.of("samples", "extremes")) {
+        statements.add(change.replace("{table}", tableName));
+        runner.executeOnBoth(statements.getLast());
+      }
+      SampleTables changed = new SampleTables(tables.samples(), tables.extremes(), statements);
+      for (Map.Entry<Long, Script> query : queries.entrySet()) {
+        Script script = query.getValue();
+        Comparison comparison = runner.run(script).getLast();
+        if (comparison.kind() == Kind.EQUAL) {
+          comparison = runner.repeatQuery(script, comparison, cacheCoverage);
+        }
+        if (comparison.kind().isFailure()) {
+          Finding finding = new ScriptShrinker(runner, changed, script, comparison).shrink();
+          recordFinding(finding, changed, query.getKey(), "-cached");
+        }
+      }
+    }
+  }
+
+  /** Returns the comparison of the last statement that ran. */
+  private Comparison runScript(ScriptRunner runner, SampleTables tables, Script script, long seed)
+      throws SQLException, IOException {
     List<Comparison> comparisons = runner.run(script);
     Comparison last = comparisons.removeLast();
     // The first statement only sets the time zone.
@@ -86,10 +148,17 @@ public final class ScriptTester {
         last.kind().isFailure()
             ? new ScriptShrinker(runner, tables, script, last).shrink()
             : new Finding(script, last);
+    recordFinding(finding, tables, seed, "");
+    return last;
+  }
+
+  private void recordFinding(Finding finding, SampleTables tables, long seed, String fileSuffix)
+      throws IOException {
     report.countStatement(finding.comparison());
     if (finding.comparison().kind().isFailure() && report.addFailure(seed, finding)) {
       Files.writeString(
-          Files.createDirectories(options.outputDirectory()).resolve("seed-" + seed + ".sql"),
+          Files.createDirectories(options.outputDirectory())
+              .resolve("seed-" + seed + fileSuffix + ".sql"),
           "-- %s: %s\n%s%s;\n%s\n"
               .formatted(
                   finding.comparison().kind(),

@@ -12,9 +12,6 @@ import java.util.regex.Pattern;
 
 /** Counts how often an optimization was forced, and how often the query then used it. */
 final class ShapeCoverage {
-  /** A shorter run may lack a query to which a rare optimization applies. */
-  private static final int MIN_FORCED_COUNT = 100;
-
   private static final String FORCED = "trivet.forced_optimizations";
   private static final String DISABLED = "trivet.disabled_optimizations";
 
@@ -65,13 +62,20 @@ final class ShapeCoverage {
     }
   }
 
-  /** Returns the optimizations that no query used, although many forced them. */
+  /** Returns the optimizations that no query used, although some forced them. */
   synchronized List<String> findUnusedShapes() {
     return counts.entrySet().stream()
-        .filter(entry -> entry.getValue().forcedCount() >= MIN_FORCED_COUNT)
         .filter(entry -> entry.getValue().usedCount() == 0)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Returns {@code testCase} with only {@code shape} forced, and no optimization disabled. */
+  static TestCase forceShape(TestCase testCase, String shape) {
+    List<String> settings = new ArrayList<>(testCase.settings());
+    settings.add("RESET " + DISABLED);
+    settings.add("SET " + FORCED + " = " + Jdbc.quoteLiteral(shape));
+    return new TestCase(testCase.tables(), settings, testCase.query());
   }
 
   synchronized void printCounts(PrintStream output) {

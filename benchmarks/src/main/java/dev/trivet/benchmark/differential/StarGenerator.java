@@ -51,27 +51,38 @@ final class StarGenerator {
         createTable(
             sales,
             """
-            SELECT i AS id, i %% %d AS basket_id, i * 31 %% 1000 AS amount, %s
+            SELECT i AS id, i %% %d AS basket_id, i * 31 %% 1000 AS amount, %s,
+              ('C' || n)::char(8) AS padded_code
             FROM (SELECT i, %s AS n FROM generate_series(1, %d) AS t (i)) AS t"""
                 .formatted(basketCount, keys, productId, SALE_COUNT),
             choices.pickText("BY (basket_id)", "BY (basket_id)", "BY (basket_id)", "RANDOMLY")),
         createTable(
             products,
             """
-            SELECT n %% 97 AS price, 'kind ' || n %% 300 AS kind, md5(n::text) || md5((-n)::text) AS note, %s
+            SELECT n %% 97 AS price, 'kind ' || n %% 300 AS kind, md5(n::text) || md5((-n)::text) AS note, %s,
+              ('C' || n)::char(12) AS padded_code
             FROM generate_series(0, %d) AS t (n)"""
                 .formatted(keys, PRODUCT_COUNT - 1),
             choices.pickText("BY (product_id)", "BY (product_id)", "BY (code)", "RANDOMLY")),
         createTable(
             returns,
             """
-            SELECT basket_id, id %% 89 AS refund, product_id, code, serial, shelf, slot
+            SELECT basket_id, id %% 89 AS refund, product_id, code, serial, shelf, slot, padded_code
             FROM %s WHERE id %% %d = 0"""
                 .formatted(sales, choices.pick(List.of(7, 23, 61))),
             choices.pickText("BY (basket_id)", "BY (basket_id)", "BY (product_id)")));
   }
 
   TestCase generateCase(List<GeneratedTable> tables) {
+    return generateCase(tables, PRODUCT_KEYS);
+  }
+
+  /** Joins on a {@code char(n)} key with a pattern, whose padding differs between the tables. */
+  TestCase generatePaddedKeyCase(List<GeneratedTable> tables) {
+    return generateCase(tables, List.of(List.of("padded_code")));
+  }
+
+  private TestCase generateCase(List<GeneratedTable> tables, List<List<String>> productKeys) {
     List<String> settings = new ArrayList<>(TestCase.generateSettings(choices));
     if (choices.decide(0.7)) {
       settings.addAll(
@@ -80,7 +91,7 @@ final class StarGenerator {
               "RESET trivet.runtime_filters",
               "RESET trivet.query_memory_bytes"));
     }
-    List<String> keys = choices.pick(PRODUCT_KEYS);
+    List<String> keys = choices.pick(productKeys);
     Sql rows =
         Sql.of(
             "%s AS s " + choices.pickText("", "", "LEFT ") + "JOIN %s AS p ON %s%s%s",

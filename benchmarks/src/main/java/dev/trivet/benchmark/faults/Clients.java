@@ -5,25 +5,35 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
  * The concurrent clients of a run: one that loads and one that queries on each coordinator, one
- * that truncates, and two that delete and update.
+ * that truncates, and two that delete and update. {@link FaultOptions} add further ones.
  */
 final class Clients {
   private static final int COORDINATOR_COUNT = 3;
   private static final int CLIENT_COUNT = 2 * COORDINATOR_COUNT + 3;
+  private static final int MODEL_CLIENT_COUNT = 2;
+  private static final int CACHED_QUERY_COUNT = 4;
+
+  /** No request of the final cycle can outlast this. */
+  private static final Duration FINAL_RETENTION = Duration.ofHours(1);
+
   private static final List<String> ISOLATION_LEVELS = List.of("READ COMMITTED", "REPEATABLE READ");
   private static final int MAX_WRITE_PAUSE_MILLIS = 200;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
@@ -50,7 +60,12 @@ final class Clients {
   /** For each client, when its last finished request began. */
   private final AtomicLongArray progressNanos = new AtomicLongArray(CLIENT_COUNT);
 
+  private final List<OptionalClient> optionalClients = new ArrayList<>();
+
   private volatile boolean isStopping;
+
+  /** {@code progressNanos} is when the last finished request of {@code task} began. */
+  private record OptionalClient(CompletableFuture<Void> task, AtomicLong progressNanos) {}
 
   Clients(String url, List<String> coordinatorIds, History history) {
     this.url = url;
@@ -105,11 +120,100 @@ final class Clients {
     }
   }
 
+  /** Starts the clients that {@code options} ask for. Backups go to {@code backupDirectory}. */
+  void startOptionalClients(FaultOptions options, Path backupDirectory, SplittableRandom random) {
+    if (options.equals(FaultOptions.NONE)) {
+      return;
+    }
+    String dropSchema = "DROP SCHEMA IF EXISTS " + ModelClient.SCHEMA_NAME + " CASCADE";
+    runFinalStatements(List.of(dropSchema, "CREATE SCHEMA " + ModelClient.SCHEMA_NAME));
+    dropStatements.add(dropSchema);
+    if (options.retention() != null) {
+      setRetention(options.retention());
+    }
+    for (int index = 0; index < MODEL_CLIENT_COUNT; index++) {
+      ModelClient client = createModelClient("model_" + index, index, options, backupDirectory);
+      startOptionalClient(client::attemptRequest, client::close);
+    }
+    if (options.usesResultCache()) {
+      startCachedReader(random);
+    }
+  }
+
+  /**
+   * Runs each operation of a {@link ModelClient} on the healed cluster, under a long retention. So
+   * a history covers them all, however slow the host is.
+   */
+  void runFinalCycle(FaultOptions options, Path backupDirectory) {
+    if (options.equals(FaultOptions.NONE)) {
+      return;
+    }
+    if (options.retention() != null) {
+      setRetention(FINAL_RETENTION);
+    }
+    try (ModelClient client = createModelClient("model_final", 0, options, backupDirectory)) {
+      client.runCycle();
+    }
+  }
+
+  private ModelClient createModelClient(
+      String clientId, int index, FaultOptions options, Path backupDirectory) {
+    return new ModelClient(
+        clientId,
+        openSession(clientId, index),
+        openSession(clientId, index + 1),
+        options,
+        backupDirectory);
+  }
+
+  /** Repeats a few queries in turn, while the other clients append to and change their tables. */
+  private void startCachedReader(RandomGenerator random) {
+    ClientSession session = openSession("cached_reader", 0);
+    List<QuerySpec> queries = new ArrayList<>();
+    for (int index = 0; index < CACHED_QUERY_COUNT; index++) {
+      queries.add(QuerySpec.generateCached(random));
+    }
+    startOptionalClient(
+        () -> {
+          Collections.rotate(queries, 1);
+          clock.sleep(RETRY_PAUSE);
+          return new QueryClient(session).attemptQuery(queries.getFirst());
+        },
+        session::close);
+  }
+
+  private void startOptionalClient(BooleanSupplier attempt, Runnable close) {
+    AtomicLong lastStartNanos = new AtomicLong();
+    Runnable loop =
+        () -> {
+          try {
+            while (!isStopping) {
+              runAttempt(lastStartNanos::set, attempt);
+            }
+          } finally {
+            close.run();
+          }
+        };
+    tasks.add(CompletableFuture.runAsync(loop, Thread::startVirtualThread));
+    optionalClients.add(new OptionalClient(tasks.getLast(), lastStartNanos));
+  }
+
+  private void setRetention(Duration retention) {
+    runFinalStatements(
+        List.of("ALTER SYSTEM SET trivet.retention = '" + retention.toMillis() + "ms'"));
+    history.addEvent(new Event.RetentionChange(retention.toMillis()));
+  }
+
   /** Waits until each client has finished a request that begins after this call. */
   void awaitProgress() {
     long startNanos = history.getNanos();
     for (int index = 0; index < CLIENT_COUNT; index++) {
       while (progressNanos.get(index) < startNanos && !tasks.get(index).isDone()) {
+        clock.sleep(RETRY_PAUSE);
+      }
+    }
+    for (OptionalClient client : optionalClients) {
+      while (client.progressNanos.get() < startNanos && !client.task.isDone()) {
         clock.sleep(RETRY_PAUSE);
       }
     }
@@ -192,9 +296,13 @@ final class Clients {
   }
 
   private boolean runAttempt(int index, BooleanSupplier attempt) {
+    return runAttempt(startNanos -> progressNanos.set(index, startNanos), attempt);
+  }
+
+  private boolean runAttempt(LongConsumer progressSetter, BooleanSupplier attempt) {
     long startNanos = history.getNanos();
     boolean succeeded = attempt.getAsBoolean();
-    progressNanos.set(index, startNanos);
+    progressSetter.accept(startNanos);
     if (!succeeded) {
       clock.sleep(RETRY_PAUSE);
     }

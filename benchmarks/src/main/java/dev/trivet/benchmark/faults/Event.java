@@ -2,6 +2,7 @@ package dev.trivet.benchmark.faults;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.trivet.benchmark.CacheOutcomes;
 import dev.trivet.benchmark.faults.QuerySpec.Group;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,53 @@ sealed interface Event {
 
   /** All rows of the {@link LedgerClient}, each as {@code id:version}. */
   record LedgerRead(Call call, List<String> rows) implements Event {}
+
+  /** One attempt of a {@link ModelClient} to give a table {@code version}. */
+  record ModelWrite(
+      String tableName,
+      TableModel.Operation operation,
+      int version,
+      Call call,
+      @Nullable Long commitNanos)
+      implements Event, Write {
+    /**
+     * Returns whether an UNDROP found no dropped table, or lost it to a release before its commit.
+     */
+    boolean hasExpired() {
+      return operation == TableModel.Operation.UNDROP
+          && (call.hasFailedWith("42P01") || isReleaseConflict());
+    }
+
+    private boolean isReleaseConflict() {
+      Failure error = call.error();
+      return error != null
+          && error.isSerializationFailure()
+          && error.message().contains("was released");
+    }
+  }
+
+  /**
+   * One request of a {@link ModelClient} that reads {@code version} of a table.
+   *
+   * @param isPast whether it reads with AS OF
+   * @param answers one for each run of the query that ended without an error
+   */
+  record ModelRead(
+      String tableName,
+      int version,
+      TableModel.Query query,
+      boolean isPast,
+      Call call,
+      List<List<String>> answers,
+      CacheOutcomes outcomes)
+      implements Event {
+    boolean hasExpired() {
+      return isPast && call.hasFailedWith("72000");
+    }
+  }
+
+  /** The value of {@code trivet.retention} for the later requests. */
+  record RetentionChange(long millis) implements Event {}
 
   /** The data files of a foreign directory, just before the operator removes them. */
   record ForeignFiles(String nodeId, int fileCount, List<String> deletedFiles) implements Event {}
@@ -97,7 +145,11 @@ sealed interface Event {
       @Nullable String coordinatorId,
       long startNanos,
       long endNanos,
-      @Nullable Failure error) {}
+      @Nullable Failure error) {
+    boolean hasFailedWith(String sqlState) {
+      return error != null && error.sqlState().equals(sqlState);
+    }
+  }
 
   /** An error that a client got. */
   record Failure(String sqlState, String message) {

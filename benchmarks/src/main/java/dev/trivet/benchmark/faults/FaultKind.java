@@ -86,6 +86,19 @@ public enum FaultKind {
     };
   }
 
+  /** Returns whether the fault kills the coordinators among its nodes. */
+  boolean killsCoordinators() {
+    return switch (this) {
+      case KILL_COORDINATOR,
+          KILL_COORDINATOR_DURING_MOVE,
+          EMPTY_COORDINATOR_DISK,
+          OLD_COORDINATOR_DISK,
+          FLIPPED_COORDINATOR_BYTE ->
+          true;
+      default -> scope == Scope.TWO_COORDINATORS || scope == Scope.ALL_NODES;
+    };
+  }
+
   /** Returns whether the clients of the coordinator that the fault strikes may get errors. */
   boolean disablesCoordinator() {
     return scope == Scope.COORDINATOR && this != DELAY_COORDINATOR;

@@ -1,5 +1,6 @@
 package dev.trivet.benchmark.faults;
 
+import dev.trivet.cluster.Directories;
 import dev.trivet.io.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,8 +16,12 @@ import org.slf4j.LoggerFactory;
  * Records one history. The seed fixes the faults and each client's requests, but not how threads
  * interleave them.
  */
-public record FaultRun(long seed, Path historyFile) {
+public record FaultRun(long seed, Path historyFile, FaultOptions options) {
   private static final Logger LOG = LoggerFactory.getLogger(FaultRun.class);
+
+  public FaultRun(long seed, Path historyFile) {
+    this(seed, historyFile, FaultOptions.NONE);
+  }
 
   /** Strikes {@code target} with {@code faultCount} faults of the given kinds, under load. */
   public void runSchedule(FaultTarget target, List<FaultKind> kinds, int faultCount)
@@ -69,6 +74,7 @@ public record FaultRun(long seed, Path historyFile) {
       FaultInjector injector = new FaultInjector(target, inspector, random);
       boolean isRecovered = true;
       try {
+        startOptionalClients(clients);
         clients.awaitProgress();
         beforeSteps.accept(clients);
         for (int index = 0; index < steps.size() && isRecovered; index++) {
@@ -79,6 +85,7 @@ public record FaultRun(long seed, Path historyFile) {
       }
       clients.readAllTables();
       if (isRecovered) {
+        clients.runFinalCycle(options, getBackupDirectory());
         inspector.awaitTwoCopies();
         clients.dropTables();
         clients.discardRetainedData();
@@ -93,11 +100,26 @@ public record FaultRun(long seed, Path historyFile) {
       history.addEvent(new Event.Start(seed, false));
       Clients clients = new Clients(url, List.of(), history);
       clients.startClients(new SplittableRandom(seed));
+      startOptionalClients(clients);
       Clock.getSystemClock().sleep(duration);
       clients.stopClients();
       clients.readAllTables();
+      clients.runFinalCycle(options, getBackupDirectory());
       clients.dropTables();
     }
+  }
+
+  /** Returns where the clients write backups, if {@code options} have a retention. */
+  public Path getBackupDirectory() {
+    return historyFile.toAbsolutePath().resolveSibling(historyFile.getFileName() + ".backups");
+  }
+
+  /** They have their own generator, so that a seed has the same faults with any options. */
+  private void startOptionalClients(Clients clients) throws IOException {
+    if (options.retention() != null) {
+      Directories.deleteRecursively(getBackupDirectory());
+    }
+    clients.startOptionalClients(options, getBackupDirectory(), new SplittableRandom(~seed));
   }
 
   private record Injection(

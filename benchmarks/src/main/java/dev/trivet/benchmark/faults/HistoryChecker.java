@@ -21,10 +21,11 @@ public final class HistoryChecker {
       long answerCount,
       long queryErrorCount,
       double maxRecoverySeconds,
+      ModelCoverage modelCoverage,
       List<Violation> violations) {
     @Override
     public String toString() {
-      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d truncations, %d row changes, %d answers, %d query errors, %d violations, longest recovery %.1f s"
+      return "%d faults, %d acknowledged loads, %d unknown outcomes, %d truncations, %d row changes, %d answers, %d query errors, %d violations, longest recovery %.1f s%s"
           .formatted(
               faultCount,
               acknowledgedLoadCount,
@@ -34,7 +35,8 @@ public final class HistoryChecker {
               answerCount,
               queryErrorCount,
               violations.size(),
-              maxRecoverySeconds);
+              maxRecoverySeconds,
+              modelCoverage.equals(ModelCoverage.NONE) ? "" : "; " + modelCoverage);
     }
   }
 
@@ -51,6 +53,7 @@ public final class HistoryChecker {
         queries.stream().filter(query -> query.call().error() == null).toList();
     List<Violation> violations = new ArrayList<>(AnswerChecker.checkAnswers(loads, answers));
     violations.addAll(LedgerChecker.checkReads(events));
+    violations.addAll(ModelChecker.checkRequests(events));
     violations.addAll(ServiceChecker.checkCalls(events));
     History.selectEvents(events, Event.Residue.class)
         .forEach(
@@ -78,6 +81,7 @@ public final class HistoryChecker {
                 .max()
                 .orElse(0)
             / 1e9,
+        ModelCoverage.countRequests(events),
         violations);
   }
 }

@@ -22,6 +22,14 @@ public enum Promise {
   RECOVERY,
   /** Files of another cluster or history are reported, and stay until an operator releases them. */
   FOREIGN_FILES,
+  /** A query that is repeated on one connection, with no change between, is a cache hit. */
+  RESULT_CACHE,
+  /** AS OF and UNDROP give the rows of their time, for the whole retention. */
+  UNDO,
+  /** A restored table has the rows of the backup's snapshot. */
+  RESTORE,
+  /** No fault excuses SQLSTATE XX000. */
+  NO_INTERNAL_ERROR,
   /** No query state, memory, file, thread or socket remains. */
   NO_LEAK
 }

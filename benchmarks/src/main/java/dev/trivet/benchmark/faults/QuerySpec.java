@@ -75,6 +75,12 @@ record QuerySpec(
     return new QuerySpec(branches, random.nextInt(5) > 0, timeoutMillis, settings);
   }
 
+  /** Returns a query with the result cache on, which needs the default planner settings. */
+  static QuerySpec generateCached(RandomGenerator random) {
+    return new QuerySpec(
+        generate(random).branches, true, FULL_TIMEOUT_MILLIS, Map.of("trivet.result_cache", "on"));
+  }
+
   /** Returns what {@code branch} yields for {@code load}, if the load is in all of its tables. */
   Group computeGroup(int branch, LoadSpec load) {
     int lastIndex = branches.get(branch).size() - 1;

@@ -4,9 +4,11 @@ import dev.trivet.benchmark.faults.Event.Call;
 import dev.trivet.benchmark.faults.Event.Failure;
 import dev.trivet.benchmark.faults.Event.Fault;
 import dev.trivet.benchmark.faults.FaultKind.Scope;
+import dev.trivet.columnar.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The promises that depend on the faults: when a request must succeed, end or be refused. */
 final class ServiceChecker {
@@ -34,7 +36,47 @@ final class ServiceChecker {
     checker.checkWrites();
     checker.checkRowChanges(History.selectEvents(events, Event.RowChange.class));
     History.selectEvents(events, Event.LedgerWrite.class).forEach(checker::checkLedgerWrite);
+    History.selectEvents(events, Event.ModelWrite.class).stream()
+        .filter(write -> !write.hasExpired())
+        .forEach(write -> checker.checkWrite(write, write.operation(), List.of()));
+    History.selectEvents(events, Event.ModelRead.class).forEach(checker::checkModelRead);
+    events.stream().flatMap(ServiceChecker::streamCall).forEach(checker::checkInternalError);
     return checker.violations;
+  }
+
+  private static Stream<Call> streamCall(Event event) {
+    return switch (event) {
+      case Event.Write write -> Stream.of(write.call());
+      case Event.Query query -> Stream.of(query.call());
+      case Event.LedgerRead read -> Stream.of(read.call());
+      case Event.ModelRead read -> Stream.of(read.call());
+      default -> Stream.empty();
+    };
+  }
+
+  /**
+   * A coordinator in this JVM can still reply while a kill closes its services, which a killed
+   * process cannot. So the reply to a call that overlaps that kill does not count.
+   */
+  private void checkInternalError(Call call) {
+    if (call.hasFailedWith(SqlState.INTERNAL_ERROR.getCode())
+        && findFaults(call).stream()
+            .noneMatch(
+                fault ->
+                    isOwnCoordinator(fault, call)
+                        && fault.kind().killsCoordinators()
+                        && call.startNanos() <= fault.injectedNanos())) {
+      report(Promise.NO_INTERNAL_ERROR, call, "expected no internal error");
+    }
+  }
+
+  private void checkModelRead(Event.ModelRead read) {
+    Failure error = read.call().error();
+    if (error == null) {
+      checkQuorum(read.call());
+    } else if (!read.hasExpired()) {
+      checkAvailability(read.call(), error, "a read of " + read.tableName());
+    }
   }
 
   private void checkQuery(Event.Query query) {

@@ -12,6 +12,7 @@ import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.expression.function.FunctionRegistry;
 import dev.trivet.loader.SqlUrl;
+import dev.trivet.optimizer.incremental.DerivedPlans;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -49,16 +50,21 @@ class ScriptTesterTest {
   @Test
   @Tag("external")
   void generatedScriptsMatchPostgresql(@TempDir Path directory) throws IOException {
+    long internalErrorCount = DerivedPlans.getInternalErrorCount();
     try (InProcessCluster cluster =
         InProcessCluster.start(directory, InProcessOptions.ofWorkers(2))) {
       DifferentialTester.Options options =
           new DifferentialTester.Options(
-              Reference.Kind.POSTGRESQL, 0, 3000, 2, Path.of("target", "differential"));
-      DifferentialTester.Report report =
-          new ScriptTester(SqlUrl.parse(cluster.getUrl()), options, System.out).run();
+              Reference.Kind.POSTGRESQL, 0, 3000, 5, Path.of("target", "differential"));
+      ScriptTester tester = new ScriptTester(SqlUrl.parse(cluster.getUrl()), options, System.out);
+      DifferentialTester.Report report = tester.run();
 
       assertThat(report.failureCount()).as("failures, written to target/differential").isZero();
       assertThat(report.nonEmptyCount()).isGreaterThan(2000);
+      assertThat(tester.findUnusedCacheOutcomes()).as("cache outcomes of no query").isEmpty();
+      assertThat(DerivedPlans.getInternalErrorCount())
+          .as("errors of derived plans")
+          .isEqualTo(internalErrorCount);
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,30 @@ class SeededFaultTest {
         .filteredOn(Event.Write::isAcknowledged)
         .extracting(Event.LedgerWrite::version)
         .contains(2, LedgerClient.ABSENT);
+  }
+
+  @Test
+  @Tag("external")
+  @Timeout(600)
+  void cachedAndRetainedRowsMatchTheModel(@TempDir Path directory) throws IOException {
+    List<FaultKind> kinds =
+        List.of(FaultKind.EMPTY_WORKER_DISK, FaultKind.KILL_COORDINATOR, FaultKind.POWER_LOSS);
+    FaultOptions options = new FaultOptions(true, Duration.ofSeconds(3));
+    FaultRun run = new FaultRun(SEED, directory.resolve("history.jsonl"), options);
+    try (FaultTarget target = new InProcessTarget(directory, SEED)) {
+      run.runSchedule(target, kinds, kinds.size());
+    }
+
+    HistoryChecker.Report report = HistoryChecker.checkFile(run.historyFile());
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.faultCount()).isEqualTo(kinds.size());
+    // The final cycle, which has no fault and a long retention, suffices for these counts.
+    ModelCoverage coverage = report.modelCoverage();
+    assertThat(coverage.hitCount()).isPositive();
+    assertThat(coverage.incrementalCount()).isPositive();
+    assertThat(coverage.pastAnswerCount()).isPositive();
+    assertThat(coverage.undropCount()).isPositive();
+    assertThat(coverage.restoreCount()).isPositive();
   }
 
   private static void checkSchedule(Path directory, List<FaultKind> kinds) throws IOException {
