@@ -30,7 +30,7 @@ final class MoveSpace {
 
   private record SectionId(long loadId, int bucket) {}
 
-  private final Set<SectionId> copyingSections = new HashSet<>();
+  private final Map<SectionId, Set<String>> copyTargetsBySection = new HashMap<>();
   private final Map<Long, Placement> placementsByLoad = new HashMap<>();
   private final Map<Long, List<FileInventory>> filesByLoad = new HashMap<>();
   private final Map<Long, Map<Integer, Long>> sectionBytesByLoad = new HashMap<>();
@@ -83,7 +83,12 @@ final class MoveSpace {
 
   /** Returns whether a copy of the section has started, and is not yet in the inventory. */
   boolean isCopying(long loadId, int bucket) {
-    return copyingSections.contains(new SectionId(loadId, bucket));
+    return !getCopyTargets(loadId, bucket).isEmpty();
+  }
+
+  /** Returns the workers whose copy of the section has started, and is not yet in the inventory. */
+  Set<String> getCopyTargets(long loadId, int bucket) {
+    return copyTargetsBySection.getOrDefault(new SectionId(loadId, bucket), Set.of());
   }
 
   /** Returns the size of a section, or 0 if no worker has listed it. */
@@ -142,7 +147,9 @@ final class MoveSpace {
     for (SectionSource section : copy.request().sections()) {
       if (!inventory.getBuckets(copy.targetId(), loadId).contains(section.bucket())) {
         long bytes = getSectionBytes(loadId, section.bucket());
-        copyingSections.add(new SectionId(loadId, section.bucket()));
+        copyTargetsBySection
+            .computeIfAbsent(new SectionId(loadId, section.bucket()), _ -> new HashSet<>())
+            .add(copy.targetId());
         reserveSpace(List.of(copy.targetId()), bytes);
         repairBytesByNode.merge(copy.targetId(), bytes, Long::sum);
       }

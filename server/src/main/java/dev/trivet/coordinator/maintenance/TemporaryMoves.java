@@ -29,6 +29,7 @@ final class TemporaryMoves {
   private final CatalogSnapshot snapshot;
   private final Map<Long, StoredLoad> loads;
   private final ClusterInventory inventory;
+  private final MoveSpace space;
   private final Map<SectionId, List<String>> replicasBySection = new HashMap<>();
 
   /** For each member that may be a substitute. */
@@ -42,6 +43,7 @@ final class TemporaryMoves {
       Set<String> excludedIds) {
     this.snapshot = snapshot;
     this.inventory = inventory;
+    this.space = space;
     loads = snapshot.getState().getStoredLoads();
     Map<String, Inventory> members = new TreeMap<>(inventory.replies());
     members.keySet().retainAll(snapshot.getPlacement().getNodeIds());
@@ -94,13 +96,15 @@ final class TemporaryMoves {
         planned.put(section, current);
       } else if (map.getReplicas(bucket).stream()
           .allMatch(id -> inventory.getBuckets(id, load.loadId()).contains(bucket))) {
-        for (String substituteId : listSubstitutes(spareBytes, sectionBytes)) {
+        for (String substituteId : listSubstitutes(section, spareBytes, sectionBytes)) {
           List<String> replicas =
               current.stream().map(id -> id.equals(nodeId) ? substituteId : id).toList();
           // The placement changes a pair that has a retired worker or shares a host.
           if (!current.contains(substituteId)
               && placement.chooseReplicas(bucket, replicas, List.of()).equals(replicas)) {
-            spareBytes.merge(substituteId, -sectionBytes, Long::sum);
+            if (!hasCopy(substituteId, section)) {
+              spareBytes.merge(substituteId, -sectionBytes, Long::sum);
+            }
             planned.put(section, replicas);
             break;
           }
@@ -120,12 +124,24 @@ final class TemporaryMoves {
     return true;
   }
 
-  /** Returns the workers with at least {@code minBytes} to spare, in descending order of that. */
-  private static List<String> listSubstitutes(Map<String, Long> spareBytes, long minBytes) {
+  /** Returns whether the worker stores the section, or has started to copy it. */
+  private boolean hasCopy(String nodeId, SectionId section) {
+    return inventory.getBuckets(nodeId, section.loadId).contains(section.bucket)
+        || space.getCopyTargets(section.loadId, section.bucket).contains(nodeId);
+  }
+
+  /**
+   * Returns the workers with at least {@code minBytes} to spare, in descending order of that. Those
+   * with a copy of {@code section} need no space and come first, because a later round records the
+   * move only if it chooses the same substitute.
+   */
+  private List<String> listSubstitutes(
+      SectionId section, Map<String, Long> spareBytes, long minBytes) {
     return spareBytes.entrySet().stream()
-        .filter(spare -> spare.getValue() >= minBytes)
+        .filter(spare -> spare.getValue() >= minBytes || hasCopy(spare.getKey(), section))
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .map(Map.Entry::getKey)
+        .sorted(Comparator.comparing(nodeId -> !hasCopy(nodeId, section)))
         .toList();
   }
 }

@@ -88,6 +88,9 @@ class MoveSpaceTest {
    */
   private boolean mayFailCopies;
 
+  /** Whether only a later round's inventory confirms a copy, as for one that outlasts its round. */
+  private boolean defersConfirmation;
+
   private Placement placement = Placement.create(createNodes(3));
 
   @ParameterizedTest
@@ -102,6 +105,27 @@ class MoveSpaceTest {
   @CsvSource({"1, 6", "7, 6", "1, 5", "7, 5", "7, 4"})
   void addedWorkersFreeTheSpaceOfUnboundedFiles(int loadCount, int workerCount) {
     storeLoads(loadCount, 0.97);
+    mergeFiles();
+    resizeCluster(workerCount);
+    assertMoveIsComplete();
+  }
+
+  /** Bug 2890. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 6, 0.9",
+    "1, 5, 0.9",
+    "1, 5, 0.8",
+    "1, 6, 0.97",
+    "1, 5, 0.97",
+    "7, 6, 0.97",
+    "7, 5, 0.97",
+    "7, 4, 0.97"
+  })
+  void temporaryMovesEndIfALaterRoundConfirmsTheirCopies(
+      int loadCount, int workerCount, double usedFraction) {
+    defersConfirmation = true;
+    storeLoads(loadCount, usedFraction);
     mergeFiles();
     resizeCluster(workerCount);
     assertMoveIsComplete();
@@ -505,7 +529,9 @@ class MoveSpaceTest {
                     loadId,
                     plan.getRepairedMap(
                         (nodeId, bucket) ->
-                            describeLoad(nodeId, loadId).buckets().contains(bucket)));
+                            defersConfirmation
+                                ? inventory.getBuckets(nodeId, loadId).contains(bucket)
+                                : describeLoad(nodeId, loadId).buckets().contains(bucket)));
               }
             });
     deleteSurplusSections(movingIds);
