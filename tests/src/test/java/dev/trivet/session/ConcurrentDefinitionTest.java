@@ -146,6 +146,30 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
     client.execute("ROLLBACK");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DROP TABLE @a.orders CASCADE | ALTER SCHEMA @a RENAME TO @old
+          DROP TABLE @a.orders CASCADE | DROP SCHEMA @a CASCADE
+          DROP TABLE @b.orders; ALTER TABLE @a.orders SET SCHEMA @b | ALTER SCHEMA @a RENAME TO @old
+          """)
+  void refusesSchemaSwapAfterAConcurrentTableDrop(String concurrentSql, String lastSql)
+      throws SQLException {
+    executeSql(client, "BEGIN; CREATE TABLE @b.copy AS TABLE @a.orders");
+    executeSql(user, concurrentSql);
+    client.assertError(addPrefix(lastSql + "; COMMIT"), "40001", "orders");
+    client.execute("ROLLBACK");
+  }
+
+  @Test
+  void dropsSchemaAfterItsOwnTableDrop() throws SQLException {
+    executeSql(client, "BEGIN; TABLE @a.orders; TABLE @b.archive; DROP TABLE @a.orders CASCADE");
+    executeSql(user, "DROP TABLE @b.archive");
+    executeSql(client, "ALTER SCHEMA @a RENAME TO @old; DROP SCHEMA @old; COMMIT");
+  }
+
   @Test
   void refusesSchemaRenameAfterAConcurrentColumnDrop() throws SQLException {
     executeSql(client, "BEGIN; CREATE TABLE @b.copy AS TABLE @a.orders");

@@ -113,7 +113,17 @@ public final class ObjectChanges {
     readSet.getStatementState().tables().values().stream()
         .filter(table -> table.getSchemaId() == schema.id())
         .forEach(table -> readSet.requireRows(table.id()));
+    readSet.requireReadRelations(schema.id());
     editObjects(List.of(new ObjectEdit.RenameSchema(schema.id(), schema.name(), newName)));
+  }
+
+  /** Conflicts with a drop or move of a relation that this transaction may have copied. */
+  public void dropSchemas(List<Schema> schemas) {
+    schemas.forEach(schema -> readSet.requireReadRelations(schema.id()));
+    editObjects(
+        schemas.stream()
+            .map(schema -> new ObjectEdit.DropSchema(schema.id(), schema.name()))
+            .toList());
   }
 
   public void editObjects(List<? extends ObjectEdit> edits) {

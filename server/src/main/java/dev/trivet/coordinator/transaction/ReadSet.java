@@ -169,6 +169,16 @@ final class ReadSet {
     requireSchemaName(name);
   }
 
+  /** Requires that each name that was read in the schema still denotes the same relation. */
+  void requireReadRelations(long schemaId) {
+    firstReadRelations.forEach(
+        (key, precondition) -> {
+          if (RelationKeys.getSchemaId(key) == schemaId) {
+            preconditions.add(precondition);
+          }
+        });
+  }
+
   /**
    * Requires the rows and columns as of the first query of the table: a later query may copy none
    * of them.

@@ -1,7 +1,6 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Schema;
@@ -111,12 +110,7 @@ public record RelationChanges(DefinitionContext context, Transaction transaction
       }
     }
     dropRelations(dropped, cascade);
-    transaction
-        .getObjectChanges()
-        .editObjects(
-            schemas.stream()
-                .map(schema -> new ObjectEdit.DropSchema(schema.id(), schema.name()))
-                .toList());
+    transaction.getObjectChanges().dropSchemas(schemas);
   }
 
   private void addAfterDependents(
