@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.QueryMessages.CheckQuery;
@@ -11,10 +12,13 @@ import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -150,6 +154,25 @@ class QueryRestartTest extends ClusterFixture {
       client.assertError(
           QUERY, "58000", "processes of " + String.join(", ", getEmptyWorkerIds()) + " crashed");
       assertThat(failedAttemptIds).hasSize(3);
+    }
+  }
+
+  /** Bug 2821: the first dial is unanswered for 3 s, and later ones are refused. */
+  @Test
+  void exitCountsAlthoughItsFirstPingTimesOut() throws SQLException, IOException {
+    try (SqlClient client = startLoadedCluster(5, 1);
+        ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      InetSocketAddress address = (InetSocketAddress) listener.getLocalSocketAddress();
+      Thread.startVirtualThread(() -> delayFirstDial(listener));
+      List<String> nodeIds = getEmptyWorkerIds();
+      stopEmptyWorkers(
+          nodeId -> {
+            if (nodeId.equals(nodeIds.getLast())) {
+              cluster.getNode("coordinator-0").getTransport().setAddress(nodeId, address);
+            }
+            cluster.killNode(nodeId);
+          });
+      client.assertError(QUERY, "58000", "processes of " + String.join(", ", nodeIds) + " crashed");
     }
   }
 
@@ -429,6 +452,15 @@ class QueryRestartTest extends ClusterFixture {
                 action.accept(requestClass.cast(request));
               }
             });
+  }
+
+  private static void delayFirstDial(ServerSocket listener) {
+    try (listener;
+        Socket _ = listener.accept()) {
+      Clock.getSystemClock().sleep(Duration.ofSeconds(3));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static TrivetException createError(SqlState sqlState) {

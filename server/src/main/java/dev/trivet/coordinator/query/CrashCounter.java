@@ -102,6 +102,9 @@ final class CrashCounter {
       runner.clock.sleep(POLL_INTERVAL);
       reviewCrashes();
     }
+    if (mayHaveReachedLimit() && !exceedsLimit()) {
+      repeatUndecidedPings();
+    }
     if (exceedsLimit()) {
       String nodeIds =
           crashes.stream()
@@ -175,6 +178,21 @@ final class CrashCounter {
                 .filter(Crash::hasExited)
                 .map(crash -> crash.worker.getNodeId())
                 .toList());
+  }
+
+  /** A dial that meets a closing listener can take longer than a ping's timeout. */
+  private void repeatUndecidedPings() {
+    List<WorkerStatus> exitedWorkers =
+        runner.diagnoser.findCrashedWorkers(
+            crashes.stream()
+                .filter(crash -> !crash.hasExited() && !isSilent(crash.worker))
+                .map(Crash::worker)
+                .toList());
+    crashes.replaceAll(
+        crash ->
+            exitedWorkers.contains(crash.worker)
+                ? new Crash(crash.worker, crash.run, Evidence.EXITED)
+                : crash);
   }
 
   private void reviewCrashes() {
