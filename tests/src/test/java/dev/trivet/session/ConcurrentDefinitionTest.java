@@ -164,6 +164,15 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
   }
 
   @Test
+  void refusesSchemaSwapAfterAConcurrentSchemaDrop() throws SQLException {
+    executeSql(client, "ALTER SCHEMA @a OWNER TO @user");
+    executeSql(client, "BEGIN; CREATE TABLE @b.copy AS TABLE @a.orders");
+    executeSql(user, "DROP SCHEMA @a CASCADE");
+    client.assertError(addPrefix("ALTER SCHEMA @b RENAME TO @a; COMMIT"), "40001", addPrefix("@a"));
+    client.execute("ROLLBACK");
+  }
+
+  @Test
   void dropsSchemaAfterItsOwnTableDrop() throws SQLException {
     executeSql(client, "BEGIN; TABLE @a.orders; TABLE @b.archive; DROP TABLE @a.orders CASCADE");
     executeSql(user, "DROP TABLE @b.archive");

@@ -114,6 +114,7 @@ public final class ObjectChanges {
         .filter(table -> table.getSchemaId() == schema.id())
         .forEach(table -> readSet.requireRows(table.id()));
     readSet.requireReadRelations(schema.id());
+    readSet.requireReadSchema(newName);
     editObjects(List.of(new ObjectEdit.RenameSchema(schema.id(), schema.name(), newName)));
   }
 

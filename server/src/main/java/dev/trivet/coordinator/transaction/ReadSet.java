@@ -163,10 +163,13 @@ final class ReadSet {
   void requireReadRelation(String name) {
     resolvedNames.checkNotRedirected(name);
     Optional.ofNullable(firstReadRelations.get(name)).ifPresent(preconditions::add);
-    findSchema(name)
-        .map(schema -> firstReadSchemas.get(schema.name()))
-        .ifPresent(preconditions::add);
+    findSchema(name).map(Schema::name).ifPresent(this::requireReadSchema);
     requireSchemaName(name);
+  }
+
+  /** Requires that {@code schemaName}, if a relation was read there, denotes the same schema. */
+  void requireReadSchema(String schemaName) {
+    Optional.ofNullable(firstReadSchemas.get(schemaName)).ifPresent(preconditions::add);
   }
 
   /** Requires that each name that was read in the schema still denotes the same relation. */
