@@ -12,6 +12,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,6 +34,20 @@ record ListedKey(ObjectListing objects, Relation relation, Table table, KeyConst
 
   static Stream<ListedKey> streamIndexes(ObjectListing objects) {
     return streamKeys(objects).filter(listed -> listed.key.reference() == null);
+  }
+
+  /** Returns a test of whether the name of a key's index denotes it without a schema. */
+  static Predicate<ListedKey> createVisibilityTest(ObjectListing objects) {
+    Map<String, Set<Integer>> schemaOidsByName =
+        streamIndexes(objects)
+            .collect(
+                Collectors.groupingBy(
+                    listed -> listed.key.name(),
+                    Collectors.mapping(
+                        listed -> listed.relation.schema().oid(), Collectors.toSet())));
+    return listed ->
+        objects.isVisible(
+            listed.getIndex(), schemaOidsByName.getOrDefault(listed.key.name(), Set.of()));
   }
 
   /** Returns the key that a foreign key refers to, and otherwise this one. */

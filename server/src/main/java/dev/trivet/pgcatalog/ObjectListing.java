@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -91,10 +92,16 @@ final class ObjectListing {
 
   /** Returns whether the name of {@code relation} denotes it without a schema. */
   boolean isVisible(Relation relation) {
+    return isVisible(relation, Set.of());
+  }
+
+  /** The same, if the schemas with {@code indexSchemaOids} have an index of that name. */
+  boolean isVisible(Relation relation, Set<Integer> indexSchemaOids) {
     for (Namespace schema : searchPath) {
-      if (schema.stored() == null
-          ? CatalogDefinitions.TABLES.containsKey(schema + "." + relation.name())
-          : state.findRelation(schema.stored().id(), relation.name()).isPresent()) {
+      if (indexSchemaOids.contains(schema.oid())
+          || (schema.stored() == null
+              ? CatalogDefinitions.TABLES.containsKey(schema + "." + relation.name())
+              : state.findRelation(schema.stored().id(), relation.name()).isPresent())) {
         return schema.oid() == relation.schema().oid();
       }
     }

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -111,6 +112,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
         }
       }
     }
+    Predicate<ListedKey> isIndexVisible = ListedKey.createVisibilityTest(objects);
     return Stream.concat(
         objects
             .streamRelations()
@@ -128,7 +130,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
                         .setValue("relkind", "i")
                         .setValue("relam", BTREE_OID)
                         .setValue("relowner", objects.getOid(listed.table().getOwnerId()))
-                        .setValue("relvisible", objects.isVisible(listed.relation()))
+                        .setValue("relvisible", isIndexVisible.test(listed))
                         .setValue("reltuples", listed.table().getRowCount())));
   }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -66,10 +67,11 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
                 listKeys(relation).forEach(key -> oidsByKey.merge(key, relation.oid(), Math::min)));
     // A table or view takes precedence over an index, and an ambiguous key denotes no index.
     Map<String, Set<Integer>> indexOidsByKey = new HashMap<>();
+    Predicate<ListedKey> isIndexVisible = ListedKey.createVisibilityTest(objects);
     for (ListedKey listed : ListedKey.streamIndexes(objects).toList()) {
       Relation index = listed.getIndex();
       List<String> keys = listKeys(index);
-      if (objects.isVisible(listed.relation())) {
+      if (isIndexVisible.test(listed)) {
         keys.add(escapeName(index.name()));
       }
       keys.forEach(
