@@ -47,7 +47,7 @@ final class Router implements HttpHandler {
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(60);
 
   /** Well within Prometheus's default scrape timeout of 10 s. */
-  private static final Duration SCRAPE_QUORUM_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(4);
 
   /** The reply is null if the requester can see no such query. */
   @MessageId("web.get_query_detail")
@@ -87,7 +87,7 @@ final class Router implements HttpHandler {
       return switch (request) {
         case "GET /health" -> Response.ofText(HTTP_OK, "alive");
         case "GET /ready" ->
-            isReady()
+            Futures.await(Futures.supplyAsync(this::isReady), QUORUM_TIMEOUT)
                 ? Response.ofText(HTTP_OK, "ready")
                 : Response.ofText(HTTP_UNAVAILABLE, "not ready");
         case "GET /metrics" -> scrapeMetrics(exchange);
@@ -114,8 +114,7 @@ final class Router implements HttpHandler {
   private Response scrapeMetrics(HttpExchange exchange) {
     try {
       Futures.await(
-          Futures.supplyAsync(() -> authenticator.authenticateScraper(exchange)),
-          SCRAPE_QUORUM_TIMEOUT);
+          Futures.supplyAsync(() -> authenticator.authenticateScraper(exchange)), QUORUM_TIMEOUT);
     } catch (TrivetException error) {
       boolean lacksQuorum =
           error.getSqlState() == SqlState.CANNOT_CONNECT_NOW

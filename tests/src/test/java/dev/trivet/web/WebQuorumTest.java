@@ -44,6 +44,22 @@ class WebQuorumTest {
     }
   }
 
+  /** Bug 2872. The check of the lease waits for pings that do not end. */
+  @Test
+  void readinessIsAnsweredWhileTheLeaseAwaitsSilentNodes(@TempDir Path directory) {
+    InProcessOptions options =
+        InProcessOptions.ofWorkers(1)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES);
+    try (InProcessCluster cluster = InProcessCluster.start(directory, options)) {
+      WebClient web = new WebClient(cluster, "coordinator-0");
+      cluster.partitionNodes(Set.of("coordinator-2", "worker-0"));
+      InProcessCluster.waitUntil(
+          "the check has timed out",
+          () -> web.sendRequest("GET", "/ready", "any:any").body().contains("no reply within"));
+    }
+  }
+
   @Test
   void coordinatorThatMissedARevocationAdmitsOnlyItsScraper(@TempDir Path directory)
       throws SQLException {
