@@ -35,7 +35,17 @@ the first run of ded4da57, and a little during the first one of the fixes.
 | A small `SELECT`, ms | 5.6, 4.2, 4.9 | 4.0, 4.3, 3.5 |
 
 No cost shows for queries, and at most 5% for the load. A small commit takes 1 to 2 ms longer, and DDL 2 to 4 ms, which includes the syncs of
-[bug 2305](bugs/bug-2305-audit-rows-after-a-crash.md). The measured build lacks the later fixes of bugs 2620 to 2624, 2640, 2641, 2664, 2665 and 2680 to 2686.
+[bug 2305](bugs/bug-2305-audit-rows-after-a-crash.md). That build is f9df1793. The same at 6c3cedd2, which has all later fixes that touch the path of a query or a load:
+
+| In three runs | ded4da57 | 6c3cedd2 |
+|---|---|---|
+| The 12 queries, geometric mean, s | 0.259, 0.243, 0.245 | 0.259, 0.250, 0.237 |
+| Load of 144M rows from Parquet, s | 22.2, 20.5, 20.6 | 20.3, 20.2, 20.5 |
+| `INSERT` of one row, ms | 20.5, 20.9, 20.5 | 25.9, 23.3, 20.2 |
+| `CREATE VIEW`, ms | 7.7, 8.8, 7.1 | 12.4, 11.4, 9.0 |
+| A small `SELECT`, ms | 3.9, 4.6, 3.9 | 4.2, 4.9, 3.7 |
+
+No cost shows for the queries or the load. The median small commit takes 3 ms longer, and DDL 4 ms.
 These runs do not cover the result cache, backups or `REPEATABLE` samples. Each bug's file has its own cost.
 
 With `--profile siltmark-240 --scale-factor 30 --seed 77 --runs 1 --warmups 1`, alternately, on a cluster that each commit loaded once:

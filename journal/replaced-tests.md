@@ -53,6 +53,8 @@ A model that wrote none of ce21f0c4 read it.
 | `calibrationMeasuresThrottledRates` | As strict for the estimate. It no longer runs the disk's throttle in real time. |
 | `refreshEqualsTheQueryUnderChangesAndFaults` | As strict for answers, and stricter for a hang. **Weaker for the total time,** whose limit rose from 120 s to 900 s; it took 108 s in a full run on a busy host. |
 
+An independent tester also found `CoordinatorWatchdogTest.timeoutEndsARunningProbe` less strict than the expected failure that it replaced: it has no bound of 5 s on the elapsed time.
+
 ## Removed methods
 
 A number marks an expected failure of that bug. Names are shortened.

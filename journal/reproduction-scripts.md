@@ -32,3 +32,13 @@ not run on the code before the fixes, which lacks both settings.
 
 The script of bug 812 passed with a slowest join of 0.67 s, against a limit of about 0.8 s. That is 12 times the idle median;
 see [bug 940](bugs/bug-812-large-result-starves-joins.md).
+
+## After the fixes since ded4da57
+
+At ed7b5aa7, 199 scripts of losses, wrong answers, crashes, security and other promises ran unchanged, five at a time, at load averages of 100 to 700. 197 passed.
+Those of bugs 28, 29, 43 and 41 on 240 workers were left out for their memory.
+
+| Bug | Result | Then |
+|---|---|---|
+| 5 | Its set-up found a second data file, probably the history's, after a slow start. | It passed when run again. |
+| 811 | A `COPY` beside a CPU-bound query took 10.1 times its idle time; the limit is 8. | It passed at 5b79bad1 on a quiet host. |
