@@ -26,7 +26,7 @@ dropped user stays open, and can do nothing.
 |---|---|
 | The local copy, once it has caught up after the start | A partitioned coordinator shows SQL text to a dropped user, and lets them cancel queries. |
 | Refuse everything | Metrics end just when they are needed. |
-| **Refuse all but `/metrics` for logins that this process has confirmed** | Chosen. A user dropped during a partition can read the cut-off side's counters until it ends. |
+| **Refuse all but `/metrics` for logins that this process has confirmed** | Chosen, and [narrowed later](bugs/bug-2316-dropped-user-reads-metrics.md), because a user dropped during a partition read the cut-off side's counters. |
 
 ## Password guesses
 

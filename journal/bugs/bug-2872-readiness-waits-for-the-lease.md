@@ -6,8 +6,8 @@
 
 **Cause.** Both check the lease, whose wait ends only when the pings do.
 
-**Fix.** `/ready` gives 503 after 4 s, like `/metrics`. The login is unchanged: no statement could run then, and its timeout of 30 s is documented.
+**Fix.** `/ready` gives 503 after 4 s, like `/metrics`. A login that still waits for other nodes after 28 s gets 57P03, before its connection is closed.
 
-**Test.** `WebQuorumTest.readinessIsAnsweredWhileTheLeaseAwaitsSilentNodes`.
+**Test.** `WebQuorumTest.readinessIsAnsweredWhileTheLeaseAwaitsSilentNodes` and `LoginTimeoutTest`.
 
 **Cost.** A coordinator whose quorum takes over 4 s to answer is not ready.

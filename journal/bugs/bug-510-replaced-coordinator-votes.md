@@ -31,11 +31,17 @@ loss of the third coordinator, but also of all workers. [The third witness](../t
 **Cost.** SQL resumes 13 s later after two coordinators were replaced, restored or rebooted together, and at the first start after the upgrade.
 Ordinary users cannot log in while tables cannot be read for lack of a lease or of a complete catalog.
 
-**Open.** The old pair admits a superuser whom the successors have dropped, to the views of nodes and sessions. It receives the same
-messages as a pair whose other nodes have all failed, where the operator needs that session to retire workers. So it admits both or neither.
-No local evidence reveals a pause in which all of a machine's clocks stop, either. The wait is also skipped if two coordinators
+**Superusers and open sessions.** The old pair still admitted a superuser whom the successors had dropped, and a dropped user's open session still read
+the views of nodes, sessions and queries. The pair receives the same messages as one whose other nodes have all failed, where the operator needs a session to retire workers.
+So the catalog cannot tell the two users apart, but access to the machine can. `LoginGuard` requires the lease for each login, statement and fetch, unless
+`trivet allow-login` has left an exemption for that user in the data directory. That repair costs one more command. Admitting only the configured `admin_user` was
+rejected, because its old password would stay valid.
+
+**Open.** No local evidence reveals a pause in which all of a machine's clocks stop (`PausedClockLeaseTest` is the expected failure). Only a new round trip for each statement would,
+which with one coordinator down goes to most workers. That was not built. The wait is also skipped if two coordinators
 return to their old directories, on machines that have kept running, while their replacements run.
 
 **Test.** `ReplacedCoordinatorTest`, `ReplacedPairTest`, `CoordinatorLeaseTest.suspensionEndsTheLease` and
 `WebQuorumTest.coordinatorWithoutALeaseIsNotReady`. `ReplacedPairTest.successorsCommitOnlyAfterTheLeaseOfTheOldPair` replaces the expected failure
-`LeaseOverlapTest`, which built two leases without a catalog. `oldPairRefusesADroppedUser` has the expected failure for a superuser.
+`LeaseOverlapTest`, which built two leases without a catalog. `oldPairRefusesADroppedUser` had the expected failure for a superuser.
+`oldPairRefusesTheOpenSessionOfADroppedUser` and `allowedSuperuserRegainsTheLeaseByRetiringWorkers` cover the rest.

@@ -53,6 +53,7 @@ import dev.trivet.storage.table.StorageMessages.CopySections;
 import dev.trivet.storage.table.StorageMessages.DeleteLoads;
 import dev.trivet.storage.table.StorageMessages.DeleteSections;
 import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
+import dev.trivet.storage.table.StorageMessages.GetHistory;
 import dev.trivet.storage.table.StorageMessages.Inventory;
 import dev.trivet.storage.table.StorageMessages.ListInventory;
 import dev.trivet.storage.table.StorageMessages.ListLegacyLoads;
@@ -217,6 +218,7 @@ public final class Storage implements AutoCloseable {
     transport.registerAction(PreserveLegacyLoads.class, legacyLoads::preserveLoads);
     transport.register(BeginRound.class, this::beginRound);
     transport.register(ConfirmLoad.class, this::confirmLoad);
+    transport.register(GetHistory.class, _ -> historyFile.getHistory());
     transport.registerAction(RecordHistory.class, this::recordHistory);
     transport.registerAction(RecordRemoval.class, removalFile::recordRemoval);
     transport.registerAction(RecordMissingLoads.class, removalFile::recordMissingLoads);

@@ -90,16 +90,6 @@ public final class CatalogSnapshot implements AutoCloseable {
     rollbackCheck.run();
   }
 
-  /**
-   * Throws if this snapshot may lack the removal of {@code user}. A superuser is exempt, because it
-   * needs a session to end that state.
-   */
-  public void checkLogin(User user) {
-    if (!user.superuser()) {
-      checkNotBehind();
-    }
-  }
-
   /** Returns whether {@link #checkNotBehind} fails. */
   public boolean mayBeBehind() {
     try {

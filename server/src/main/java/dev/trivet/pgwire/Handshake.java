@@ -6,21 +6,31 @@ import dev.trivet.catalog.PasswordVerifier;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.session.LoginThrottle;
 import dev.trivet.session.Session;
 import dev.trivet.session.SessionManager;
 import io.netty.buffer.Unpooled;
 import java.net.InetAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** The start of a connection: a login that opens a session, or a cancel request. */
+/**
+ * The start of a connection: a login that opens a session, or a cancel request.
+ *
+ * @param deadlineNanos the {@link System#nanoTime} at which the login stops waiting for other nodes
+ */
 record Handshake(
     MessageQueue queue,
     MessageWriter writer,
     SessionManager sessions,
     LoginThrottle throttle,
-    InetAddress clientAddress) {
+    InetAddress clientAddress,
+    long deadlineNanos) {
   /** Returns the session of an authenticated client, or nothing if no reply is expected. */
   Optional<Session> run() {
     return switch (queue.take()) {
@@ -44,10 +54,29 @@ record Handshake(
     User user = authenticate(parameters);
     try {
       return Optional.of(
-          sessions.openSession(user, parameters.databaseName(), parameters.settings(), writer));
+          callWithDeadline(
+              () ->
+                  sessions.openSession(
+                      user, parameters.databaseName(), parameters.settings(), writer),
+              Session::close));
     } catch (TrivetException error) {
       throw recordFailure(parameters, error);
     }
+  }
+
+  /** Passes a result that arrives after the deadline to {@code discardResult}. */
+  private <T> T callWithDeadline(Supplier<T> step, Consumer<T> discardResult) {
+    CompletableFuture<T> result = Futures.supplyAsync(step);
+    if (Futures.awaitQuietly(
+        List.of(result), Duration.ofNanos(deadlineNanos - System.nanoTime()))) {
+      return Futures.await(result);
+    }
+    var _ = result.thenAccept(discardResult);
+    throw new TrivetException(
+        SqlState.CANNOT_CONNECT_NOW,
+        ("the login has timed out: coordinator %s still waits for other nodes to confirm its"
+                + " catalog and its lease; use another coordinator, or see \"trivet allow-login\"")
+            .formatted(sessions.getServices().transport().getNodeId()));
   }
 
   /** An attempt that the throttle refuses is not recorded, so guesses cannot flood the history. */
@@ -72,7 +101,7 @@ record Handshake(
           SqlState.PROTOCOL_VIOLATION, "SASL mechanism \"" + mechanism + "\" was not offered");
     }
     String clientFirst = new String(initialResponse.readBytes(initialResponse.readInt()), UTF_8);
-    Optional<User> user = sessions.findUser(userName);
+    Optional<User> user = callWithDeadline(() -> sessions.findUser(userName), _ -> {});
     ScramExchange exchange =
         new ScramExchange(PasswordVerifier.forLogin(userName, user), clientFirst);
     writer.sendSaslChallenge(exchange.getServerFirstMessage());

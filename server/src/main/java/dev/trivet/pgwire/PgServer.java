@@ -34,6 +34,10 @@ public final class PgServer implements AutoCloseable {
   static final int MAX_HANDSHAKE_COUNT = 1000;
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Leaves time to send an error before the connection is closed. */
+  private static final Duration LOGIN_TIMEOUT = HANDSHAKE_TIMEOUT.minusSeconds(2);
+
+  private final Duration loginTimeout;
   private final SessionManager sessions;
   private final @Nullable SslContext sslContext;
   private final LoginThrottle loginThrottle = new LoginThrottle();
@@ -49,6 +53,15 @@ public final class PgServer implements AutoCloseable {
   /** Starts listening. With an {@code sslContext}, clients must use TLS. */
   public PgServer(
       InetSocketAddress address, SessionManager sessions, @Nullable SslContext sslContext) {
+    this(address, sessions, sslContext, LOGIN_TIMEOUT);
+  }
+
+  PgServer(
+      InetSocketAddress address,
+      SessionManager sessions,
+      @Nullable SslContext sslContext,
+      Duration loginTimeout) {
+    this.loginTimeout = loginTimeout;
     this.sessions = sessions;
     this.sslContext = sslContext;
     ChannelFuture binding =
@@ -110,11 +123,19 @@ public final class PgServer implements AutoCloseable {
     MessageWriter writer = new MessageWriter(new MessageBuffer(channel), queue);
     try {
       InetSocketAddress clientAddress = (InetSocketAddress) channel.remoteAddress();
+      long deadlineNanos = System.nanoTime() + loginTimeout.toNanos();
       Optional<Session> login;
       try {
 
         login =
-            new Handshake(queue, writer, sessions, loginThrottle, clientAddress.getAddress()).run();
+            new Handshake(
+                    queue,
+                    writer,
+                    sessions,
+                    loginThrottle,
+                    clientAddress.getAddress(),
+                    deadlineNanos)
+                .run();
       } finally {
         handshakes.remove(channel);
         handshakeTimeout.cancel(false);

@@ -36,6 +36,7 @@ import dev.trivet.node.NodeProcess;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.PgServer;
 import dev.trivet.reuse.ResultCache;
+import dev.trivet.session.LoginGuard;
 import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
 import dev.trivet.session.monitoring.HistoryService;
@@ -132,6 +133,7 @@ public final class Coordinator implements AutoCloseable {
                     queryRunner,
                     ResultCache.createForHeap(Runtime.getRuntime().maxMemory()),
                     membership,
+                    new LoginGuard(lease, node.getDisks().getFirst(), node.getClock()),
                     transport,
                     config.coordinators())));
     InetSocketAddress sqlAddress = new InetSocketAddress(config.listenHost(), options.sqlPort());

@@ -1,6 +1,5 @@
 package dev.trivet.session;
 
-import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.columnar.Batch;
 import java.time.Duration;
@@ -13,12 +12,12 @@ import java.util.function.Consumer;
 public final class AccessLease {
   private static final long DURATION_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private final Catalog catalog;
+  private final Services services;
   private final Login login;
   private long startNanos;
 
-  AccessLease(Catalog catalog, Login login) {
-    this.catalog = catalog;
+  AccessLease(Services services, Login login) {
+    this.services = services;
     this.login = login;
   }
 
@@ -27,10 +26,10 @@ public final class AccessLease {
     startNanos = System.nanoTime();
   }
 
-  /** Throws without a quorum, or if the access is revoked. */
+  /** Throws without a quorum or the coordinator's lease, or if the access is revoked. */
   public void renewLease() {
-    try (CatalogSnapshot snapshot = catalog.openSnapshot()) {
-      login.checkAccess(snapshot.getState());
+    try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
+      services.loginGuard().checkLease(login.getUser(snapshot.getState()));
     }
     startNanos = System.nanoTime();
   }

@@ -16,6 +16,7 @@ public record Services(
     QueryRunner queryRunner,
     ResultCache resultCache,
     Membership membership,
+    LoginGuard loginGuard,
     Transport transport,
     List<NodeAddress> coordinators) {
   /** Returns this coordinator's identifier number {@code sequence}, which no other one assigns. */

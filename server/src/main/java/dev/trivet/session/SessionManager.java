@@ -126,7 +126,7 @@ public final class SessionManager implements AutoCloseable {
             "the password of user \"%s\" changed during the login".formatted(user.name()));
       }
       AccessControl.ofUser(snapshot.getState(), user).checkConnect();
-      snapshot.checkLogin(user);
+      services.loginGuard().checkLogin(snapshot, user);
       SequencedMap<String, String> loginValues = new LinkedHashMap<>(user.settings());
       loginValues
           .keySet()

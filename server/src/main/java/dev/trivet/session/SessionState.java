@@ -49,7 +49,7 @@ public record SessionState(
         objects,
         transaction,
         labelGuard,
-        new AccessLease(manager.getServices().catalog(), login),
+        new AccessLease(manager.getServices(), login),
         temporarySchema,
         new ActivityTracker());
   }
@@ -91,6 +91,7 @@ public record SessionState(
         latest = snapshot.getState();
       }
     }
+    getServices().loginGuard().checkLease(login.getUser(latest));
     settings.updateLimits(latest.listMemberRoles(login.userId()));
     return login.createAccess(
         new AccessControl.States(visible, base, latest, temporarySchema.getId()),

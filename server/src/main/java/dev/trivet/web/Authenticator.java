@@ -12,6 +12,7 @@ import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.session.LoginGuard;
 import dev.trivet.session.LoginThrottle;
 import dev.trivet.session.monitoring.QueryHistory;
 import java.net.InetAddress;
@@ -33,13 +34,15 @@ final class Authenticator {
   private record Credentials(InetAddress address, String userName, String password) {}
 
   private final Catalog catalog;
+  private final LoginGuard loginGuard;
   private final QueryHistory history;
   private final LoginThrottle throttle = new LoginThrottle();
 
   /** Each user as of the last login that a quorum confirmed, by name. */
   private final Map<String, User> confirmedUsers = new ConcurrentHashMap<>();
 
-  Authenticator(Catalog catalog, QueryHistory history) {
+  Authenticator(Catalog catalog, LoginGuard loginGuard, QueryHistory history) {
+    this.loginGuard = loginGuard;
     this.history = history;
     this.catalog = catalog;
   }
@@ -49,7 +52,7 @@ final class Authenticator {
    * many, and {@code CANNOT_CONNECT_NOW} without a quorum: the local copy may lack a revocation.
    */
   User authenticateUser(HttpExchange exchange) {
-    return authenticateUser(exchange, CatalogSnapshot::checkLogin);
+    return authenticateUser(exchange, loginGuard::checkLogin);
   }
 
   /** Like {@link #authenticateUser(HttpExchange)}, but needs only a quorum, and no lease. */
@@ -70,19 +73,17 @@ final class Authenticator {
   }
 
   /**
-   * Returns whether a quorum has confirmed this login to this process, and no change of its user
-   * has arrived since. Needs no quorum.
+   * Returns the user if a quorum has confirmed this login to this process, and {@code state} has no
+   * later change of it. Needs no quorum.
    */
-  boolean wasConfirmed(HttpExchange exchange) {
+  Optional<User> findConfirmedUser(HttpExchange exchange, CatalogState state) {
     Credentials credentials = readCredentials(exchange);
-    CatalogState state = catalog.getLocalState();
     return Optional.ofNullable(confirmedUsers.get(credentials.userName()))
         .filter(state.users()::containsValue)
         .filter(
             user ->
                 AccessControl.ofUser(state, user).hasPrivilege(state.database(), Privilege.CONNECT))
-        .map(user -> verifyPassword(credentials, Optional.of(user)))
-        .isPresent();
+        .map(user -> verifyPassword(credentials, Optional.of(user)));
   }
 
   private User verifyPassword(Credentials credentials, Optional<User> user) {

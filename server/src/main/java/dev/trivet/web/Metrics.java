@@ -26,17 +26,26 @@ final class Metrics {
   private final SessionManager sessions;
   private final PrometheusRegistry registry = new PrometheusRegistry();
 
-  Metrics(SessionManager sessions) {
+  Metrics(SessionManager sessions, boolean hasQuorum) {
     this.sessions = sessions;
+    addGauge("quorum", "1 if this coordinator reaches a quorum.").set(hasQuorum ? 1 : 0);
   }
 
-  Response scrape(boolean hasQuorum) {
-    addGauge("quorum", "1 if this coordinator reaches a quorum.").set(hasQuorum ? 1 : 0);
+  /** For a user who may have been dropped. It adds nothing to what {@code /ready} tells anyone. */
+  Response scrapeQuorum() {
+    return createResponse();
+  }
+
+  Response scrapeAll() {
     JvmMemoryMetrics.builder().register(registry);
     ProcessMetrics.builder().register(registry);
     addQueryMetrics(sessions.getQueryLog());
     addCacheMetrics(sessions.getServices().resultCache());
     addWorkerMetrics(WorkerSample.sampleAll(sessions.getServices()));
+    return createResponse();
+  }
+
+  private Response createResponse() {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(output, registry.scrape());

@@ -11,12 +11,15 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.CommitRecorder;
 import dev.trivet.io.Futures;
 import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
+import dev.trivet.session.Services;
 import dev.trivet.session.SessionManager;
 import dev.trivet.session.monitoring.ClusterQueries;
 import dev.trivet.session.monitoring.ClusterQueries.Requester;
@@ -61,7 +64,11 @@ final class Router implements HttpHandler {
   Router(SessionManager sessions) {
     this.sessions = sessions;
     queries = sessions.getClusterQueries();
-    authenticator = new Authenticator(sessions.getServices().catalog(), sessions.getQueryHistory());
+    authenticator =
+        new Authenticator(
+            sessions.getServices().catalog(),
+            sessions.getServices().loginGuard(),
+            sessions.getQueryHistory());
     sessions
         .getServices()
         .transport()
@@ -110,21 +117,34 @@ final class Router implements HttpHandler {
     }
   }
 
-  /** A scraper outlasts the quorum: metrics hold no user data, and an outage needs them most. */
+  /** A scraper outlasts the quorum, because an outage needs the metrics most. */
   private Response scrapeMetrics(HttpExchange exchange) {
+    Services services = sessions.getServices();
+    TrivetException quorumError = null;
     try {
       Futures.await(
           Futures.supplyAsync(() -> authenticator.authenticateScraper(exchange)), QUORUM_TIMEOUT);
     } catch (TrivetException error) {
-      boolean lacksQuorum =
-          error.getSqlState() == SqlState.CANNOT_CONNECT_NOW
-              || error.getSqlState() == SqlState.CONNECTION_FAILURE;
-      if (lacksQuorum && authenticator.wasConfirmed(exchange)) {
-        return new Metrics(sessions).scrape(false);
+      if (error.getSqlState() != SqlState.CANNOT_CONNECT_NOW
+          && error.getSqlState() != SqlState.CONNECTION_FAILURE) {
+        throw error;
       }
-      throw error;
+      quorumError = error;
     }
-    return new Metrics(sessions).scrape(true);
+    Metrics metrics = new Metrics(sessions, quorumError == null);
+    if (quorumError == null && services.loginGuard().hasLease()) {
+      return metrics.scrapeAll();
+    }
+    CatalogState state = services.catalog().getLocalState();
+    User user = authenticator.findConfirmedUser(exchange, state).orElse(null);
+    if (user == null && quorumError != null) {
+      throw quorumError;
+    }
+    boolean isAuthorized =
+        user != null
+            && (services.loginGuard().isExempt(user)
+                || CommitRecorder.containsRecordedCommits(services.transport(), state));
+    return isAuthorized ? metrics.scrapeAll() : metrics.scrapeQuorum();
   }
 
   private Response routeAuthenticated(String request, User user) {

@@ -1,13 +1,13 @@
 package dev.trivet.cluster;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.benchmark.Jdbc;
-import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.node.NodeConfig.Timing;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.session.LoginGuard;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -66,8 +66,49 @@ class ReplacedPairTest extends LoadFixture {
     openSnapshot(COORDINATOR).close();
 
     assertThatThrownBy(() -> openAndCloseSession("analyst")).hasMessageContaining("no lease");
-    Throwable error = catchThrowable(() -> openAndCloseSession("operator"));
-    ExpectedFailure.assertBugShows(510, "not to be null", () -> assertThat(error).isNotNull());
+    assertThatThrownBy(() -> openAndCloseSession("operator")).hasMessageContaining("no lease");
+  }
+
+  @Test
+  void oldPairRefusesTheOpenSessionOfADroppedUser() throws Exception {
+    startCluster(OPTIONS);
+    executeSql(cluster, "CREATE USER operator SUPERUSER PASSWORD 'secret-password'");
+    try (SqlClient client = SqlClient.connectAs(cluster, 0, "operator", "secret-password")) {
+      copySurvivors();
+      try (InProcessCluster successors = startSuccessors(OPTIONS)) {
+        executeSql(successors, "DROP USER operator");
+      }
+
+      client.assertError("TABLE system.queries", "57P03", "no lease");
+      client.assertError("TABLE pg_stat_activity", "57P03", "no lease");
+    }
+  }
+
+  @Test
+  void allowedSuperuserRegainsTheLeaseByRetiringWorkers() throws Exception {
+    startCluster(InProcessOptions.ofWorkers(4).withCoordinatorCount(3));
+    executeSql(cluster, "CREATE USER operator SUPERUSER PASSWORD 'secret-password'");
+    Disk disk = cluster.getNode(COORDINATOR).getDisks().getFirst();
+    List.of("coordinator-2", "worker-2", "worker-3").forEach(cluster::killNode);
+    LoginGuard.allowLogin(disk, "operator", 1);
+    InProcessCluster.waitUntil(
+        "the login is refused",
+        () ->
+            String.valueOf(catchThrowable(() -> openAndCloseSession("operator")))
+                .contains("run \"trivet allow-login\""));
+
+    LoginGuard.allowLogin(disk, "operator", Long.MAX_VALUE);
+
+    assertThatThrownBy(() -> cluster.connect(COORDINATOR)).hasMessageContaining("no lease");
+    assertThatThrownBy(() -> SqlClient.connectAs(cluster, 0, "operator", "wrong"))
+        .hasMessageContaining("password authentication failed");
+    try (SqlClient client = SqlClient.connectAs(cluster, 0, "operator", "secret-password")) {
+      client.assertRows("SELECT count(*) FROM system.nodes", "7");
+      client.execute("CALL trivet.retire_workers('worker-2', 'worker-3')");
+    }
+    InProcessCluster.waitUntil(
+        "other users can log in",
+        () -> catchThrowable(() -> cluster.connect(COORDINATOR).close()) == null);
   }
 
   /** Stops the survivors, and copies them to a cluster whose other coordinators are empty. */

@@ -3,12 +3,16 @@ package dev.trivet.web;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
-import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.coordinator.transaction.CommitRecorder;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.server.Coordinator;
+import dev.trivet.session.LoginGuard;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -36,7 +40,7 @@ class WebQuorumTest {
 
       assertThat(web.getStatusCode("/ready", "scraper:secret")).isEqualTo(503);
       assertThat(web.getStatusCode("/api/queries", "scraper:secret")).isEqualTo(503);
-      assertThat(web.getStatusCode("/metrics", "scraper:secret")).isEqualTo(200);
+      assertThat(readSamples(web, "scraper")).containsExactly("trivet_quorum 1.0");
 
       cluster.startNode("worker-0");
       InProcessCluster.waitUntil(
@@ -83,10 +87,11 @@ class WebQuorumTest {
       assertThat(web.getStatusCode("/api/queries", "dropped:secret")).isEqualTo(503);
       assertThat(web.sendRequest("GET", "/metrics", "scraper:secret").body())
           .contains("trivet_quorum 0.0");
-      ExpectedFailure.assertBugShows(
-          2316,
-          "not to be equal to:\\s+200",
-          () -> assertThat(web.getStatusCode("/metrics", "dropped:secret")).isNotEqualTo(200));
+      assertThat(readSamples(web, "dropped")).containsExactly("trivet_quorum 0.0");
+      LoginGuard.allowLogin(
+          cluster.getNode("coordinator-1").getDisks().getFirst(), "scraper", Long.MAX_VALUE);
+      assertThat(readSamples(web, "scraper")).anyMatch(line -> line.startsWith("trivet_sessions"));
+      assertThat(readSamples(web, "dropped")).containsExactly("trivet_quorum 0.0");
       assertThat(web.getStatusCode("/metrics", "scraper:wrong")).isEqualTo(401);
 
       cluster.killNode("coordinator-1");
@@ -98,5 +103,51 @@ class WebQuorumTest {
       cluster.waitUntilReady();
       assertThat(web.getStatusCode("/", "dropped:secret")).isEqualTo(401);
     }
+  }
+
+  @Test
+  void workersConfirmAScraperWithoutAQuorum(@TempDir Path directory) throws SQLException {
+    InProcessOptions options =
+        InProcessOptions.ofWorkers(3)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES);
+    try (InProcessCluster cluster = InProcessCluster.start(directory, options);
+        SqlClient client = new SqlClient(cluster.connect("coordinator-0"))) {
+      // A follower may lag behind the workers when the others stop.
+      String leaderId = cluster.waitForLeader();
+      WebClient web = new WebClient(cluster, leaderId);
+      client.execute("CREATE USER scraper PASSWORD 'secret'");
+      assertThat(readSamples(web, "scraper")).contains("trivet_quorum 1.0");
+      cluster.killNode("worker-2");
+      Coordinator coordinator = cluster.getCoordinator(leaderId);
+      CatalogState oldState = coordinator.getCatalog().getLocalState();
+      client.execute("CREATE SCHEMA later");
+      coordinator.getCatalog().openSnapshot().close();
+      assertThat(
+              CommitRecorder.containsRecordedCommits(
+                  coordinator.getNode().getTransport(), oldState))
+          .isFalse();
+
+      cluster.getCoordinatorIds().stream()
+          .filter(id -> !id.equals(leaderId))
+          .forEach(cluster::killNode);
+      InProcessCluster.waitUntil(
+          "the workers' metrics are served",
+          () ->
+              readSamples(web, "scraper")
+                  .containsAll(
+                      List.of("trivet_quorum 0.0", "trivet_worker_up{node=\"worker-0\"} 1.0")));
+
+      cluster.killNode("worker-1");
+      assertThat(readSamples(web, "scraper")).containsExactly("trivet_quorum 0.0");
+    }
+  }
+
+  private static List<String> readSamples(WebClient web, String userName) {
+    return web.sendRequest("GET", "/metrics", userName + ":secret")
+        .body()
+        .lines()
+        .filter(line -> !line.startsWith("#"))
+        .toList();
   }
 }

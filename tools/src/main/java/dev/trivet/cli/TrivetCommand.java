@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.WorkerCommand.class,
       FormatCommand.class,
       DeclareGoneCommand.class,
+      AllowLoginCommand.class,
     })
 public final class TrivetCommand {
   private static final List<String> OPTIONAL_COMMAND_NAMES = List.of("demo", "benchmark");

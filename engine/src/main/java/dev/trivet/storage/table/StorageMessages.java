@@ -98,6 +98,9 @@ public final class StorageMessages {
   @MessageId("storage.record_history")
   public record RecordHistory(CatalogHistory history) implements Request<Void> {}
 
+  @MessageId("storage.get_history")
+  public record GetHistory() implements Request<CatalogHistory> {}
+
   /** Advances the {@code RemovalVersionFile}. Fails if that is below {@code requiredVersion}. */
   @MessageId("storage.record_removal")
   public record RecordRemoval(long requiredVersion, long version) implements Request<Void> {}

@@ -8,6 +8,8 @@ import dev.trivet.catalog.Table;
 import dev.trivet.io.Futures;
 import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Transport;
+import dev.trivet.storage.table.CatalogHistory;
+import dev.trivet.storage.table.StorageMessages.GetHistory;
 import dev.trivet.storage.table.StorageMessages.RecordHistory;
 import dev.trivet.storage.table.StorageMessages.RecordRemoval;
 import java.time.Duration;
@@ -45,6 +47,25 @@ public record CommitRecorder(Transport transport, Predicate<String> isUsable) {
         || Futures.await(
             sendRecord(
                 nodeIds.stream().filter(isUsable).toList(), request, placement::isSingleFailure));
+  }
+
+  /**
+   * Returns whether the workers rule out an acknowledged commit that this coordinator's {@code
+   * state} lacks, which needs no quorum. By {@link CommitWitnesses}, such a commit is recorded on
+   * more workers than a single failure.
+   */
+  public static boolean containsRecordedCommits(Transport transport, CatalogState state) {
+    Placement placement = Objects.requireNonNull(state.placement());
+    List<String> nodeIds =
+        placement.getNodeIds().stream().filter(id -> !state.foreignNodeIds().contains(id)).toList();
+    Map<String, CompletableFuture<CatalogHistory>> calls =
+        transport.callAll(nodeIds, new GetHistory());
+    Futures.awaitQuietly(calls.values(), Duration.ofMillis(TIMEOUT_MILLIS));
+    Map<String, CatalogHistory> histories = Futures.getResults(calls);
+    calls.values().forEach(call -> call.cancel(false));
+    return histories.values().stream().allMatch(state.history()::containsAll)
+        && placement.isSingleFailure(
+            nodeIds.stream().filter(id -> !histories.containsKey(id)).toList());
   }
 
   /** Returns whether {@code changes} together take a load of {@code table} out of the catalog. */
