@@ -7,7 +7,7 @@
 **Cause.** An error about the location or the endpoint quotes that argument, and counted as safe. Only strings were masked in the text.
 
 **Fix.** Each recorded error, and the masked text of a statement that takes secrets, is cut after `secret_access_key=` or `session_token=`.
-A secret that has neither its name before it nor single quotes around it is not recognized.
+Other spellings are [bug 3123](bug-3123-other-spellings-of-a-secret.md).
 
 **Test.** `MisquotedCredentialTest`.
 

@@ -20,7 +20,13 @@ class MisquotedCredentialTest {
           "'backups, secret_access_key=hunter8'",
           "'backups, session_token = hunter8'",
           "'backups', \"secret_access_key=hunter8\"",
-          "'backups', secret_access_key=hunter8");
+          "'backups', secret_access_key=hunter8",
+          "'backups', \"secret_access_key: hunter8\"",
+          "'backups, secret_access_key: hunter8'",
+          "'backups', \"hunter8\"",
+          "'backups', hunter8",
+          "'xx://user:hunter8@bucket'",
+          "'s3://user:a/hunter8@bucket'");
 
   @Test
   void misquotedCallLeavesNoSecret(@TempDir Path directory) throws SQLException {
@@ -30,10 +36,12 @@ class MisquotedCredentialTest {
       for (String arguments : ARGUMENT_LISTS) {
         assertThatThrownBy(() -> client.execute("CALL trivet.backup(" + arguments + ")"));
       }
+      client.execute("SELECT 1 AS \"secret_access_key=hunter8\", 2 AS visible_name");
       for (String table : List.of("system.queries", "system.query_history")) {
-        String sql = "SELECT query, error FROM " + table + " WHERE state = 'failed'";
+        String sql =
+            "SELECT query, error FROM %s WHERE query ~ '^CALL|visible_name$'".formatted(table);
         InProcessCluster.waitUntil(
-            table + " has all calls", () -> client.selectRows(sql).size() >= ARGUMENT_LISTS.size());
+            table + " has all calls", () -> client.selectRows(sql).size() > ARGUMENT_LISTS.size());
         assertThat(client.selectRows(sql)).noneMatch(row -> row.contains("hunter8"));
       }
     }

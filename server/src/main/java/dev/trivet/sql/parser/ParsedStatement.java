@@ -1,5 +1,6 @@
 package dev.trivet.sql.parser;
 
+import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import java.util.Set;
 
@@ -18,9 +19,23 @@ public record ParsedStatement(Statement statement, String text, int tokenCount) 
             && Set.of("backup", "restore", "export").contains(call.procedure().name()));
   }
 
-  /** Returns the text without comments, and with a mask in place of each string. */
+  /**
+   * Returns the text without comments, and with a mask in place of each string. A call that takes
+   * secrets loses its arguments if one is an expression, since that may be a misquoted secret.
+   */
   public String maskStrings() {
+    if (takesSecrets()
+        && statement instanceof Statement.Call call
+        && !call.arguments().stream().allMatch(ParsedStatement::isStringOrParameter)) {
+      return "CALL " + call.procedure() + " [redacted]";
+    }
     return SqlParser.maskStrings(text);
+  }
+
+  private static boolean isStringOrParameter(SqlExpression argument) {
+    return argument instanceof SqlExpression.Parameter
+        || (argument instanceof SqlExpression.Literal literal
+            && literal.kind() == SqlExpression.LiteralKind.STRING);
   }
 
   public long estimateWorkingBytes() {

@@ -17,7 +17,9 @@ public final class SecretMarkers {
               + "|session_token|password|\\bidentified|\\b(create|alter|replace)(\\s++(user|role|login)|(?=\\s*+(/\\*|--))))\\b",
           Pattern.CASE_INSENSITIVE);
   private static final Pattern CREDENTIAL_ASSIGNMENT =
-      Pattern.compile("(secret_access_key|session_token)\"?\\s*+=", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "(secret_access_key|session_token)\"?\\s*+[=:]|://(?=[^\\s@]{1,512}+@)",
+          Pattern.CASE_INSENSITIVE);
 
   private SecretMarkers() {}
 
@@ -26,10 +28,18 @@ public final class SecretMarkers {
     return STORE_MARKER.matcher(text).find();
   }
 
-  /** Returns {@code text} without the value of its first credential and all that follows it. */
+  /**
+   * Returns {@code text} without the value of its first credential and all that follows it. The
+   * user information of a URL is a credential too.
+   */
   public static String cutCredentialValue(String text) {
     Matcher assignment = CREDENTIAL_ASSIGNMENT.matcher(text);
     return assignment.find() ? text.substring(0, assignment.end()) + " [redacted]" : text;
+  }
+
+  /** Returns whether {@link #cutCredentialValue} would cut {@code text}. */
+  static boolean hasCredentialValue(String text) {
+    return CREDENTIAL_ASSIGNMENT.matcher(text).find();
   }
 
   /** Returns {@code text} up to its first marker of credentials or of a password, if it has one. */

@@ -100,6 +100,10 @@ public final class SqlParser {
             switch (token.getType()) {
               case PostgresLexer.STRING, PostgresLexer.ESCAPE_STRING, PostgresLexer.DOLLAR_STRING ->
                   "'********'";
+              case PostgresLexer.QUOTED_IDENTIFIER ->
+                  SecretMarkers.hasCredentialValue(token.getText())
+                      ? "\"********\""
+                      : token.getText();
               default -> token.getText();
             });
         endIndex = token.getStopIndex() + 1;
