@@ -8,6 +8,6 @@
 
 **Fix.** Older writes wait as entries without their plans, in up to 8 MB of the session's memory. DDL always waits. Some bound is needed, because
 the history's buffer takes all of them at once. Writes beyond it keep their own outcome, as in a block, and a rollback then adds a row `ROLLBACK`
-with their count.
+with their count. [Bug 3124](bug-3124-rolled-back-batch-beyond-memory.md) replaced that bound.
 
 **Test.** `HistoryFiguresTest.rollbackOfManyWritesShowsInTheHistory`.

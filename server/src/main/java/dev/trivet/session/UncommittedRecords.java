@@ -2,8 +2,7 @@ package dev.trivet.session;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.execution.MemoryReservation;
-import dev.trivet.session.monitoring.PendingEntry;
+import dev.trivet.session.monitoring.PendingEntries;
 import dev.trivet.session.monitoring.QueryRecord;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,25 +13,16 @@ final class UncommittedRecords {
   /** Beyond this many, the oldest is reduced to its entry of the history. */
   private static final int MAX_RECORD_COUNT = 256;
 
-  /**
-   * The history's buffer takes all pending entries at once. Beyond this size, a write keeps its own
-   * outcome, as a statement in a block does, and a rollback gets an entry of its own.
-   */
-  private static final long MAX_PENDING_BYTES = 8 << 20;
-
   private final SessionState state;
-  private final MemoryReservation memory;
   private final Deque<QueryRecord> records = new ArrayDeque<>();
-  private final Deque<PendingEntry> pendingEntries = new ArrayDeque<>();
+  private final PendingEntries pendingEntries;
 
   /** The oldest DDL and grants, whose entries must not be durable before their outcome. */
   private final Deque<QueryRecord> auditedRecords = new ArrayDeque<>();
 
-  private long releasedCount;
-
   UncommittedRecords(SessionState state) {
     this.state = state;
-    memory = state.memory().reserveBytes(0, "the history of the transaction");
+    pendingEntries = new PendingEntries(state);
   }
 
   void addRecord(QueryRecord record) {
@@ -42,20 +32,8 @@ final class UncommittedRecords {
       if (oldest.isAudited()) {
         auditedRecords.add(oldest);
       } else {
-        addPendingEntry(oldest.finishWithoutOutcome());
+        pendingEntries.addRecord(oldest);
       }
-    }
-  }
-
-  private void addPendingEntry(PendingEntry entry) {
-    long bytes = memory.getBytes() + entry.estimateBytes();
-    if (bytes <= MAX_PENDING_BYTES
-        && entry.estimateBytes() <= state.memory().getSpareBytes()
-        && memory.tryResize(bytes)) {
-      pendingEntries.add(entry);
-    } else {
-      entry.recordOutcome(null);
-      releasedCount++;
     }
   }
 
@@ -74,11 +52,7 @@ final class UncommittedRecords {
     while (!auditedRecords.isEmpty()) {
       auditedRecords.removeFirst().finish(error);
     }
-    if (!pendingEntries.isEmpty()) {
-      pendingEntries.forEach(entry -> entry.recordOutcome(error));
-      pendingEntries.clear();
-      memory.resize(0);
-    }
+    long releasedCount = pendingEntries.recordOutcome(error);
     while (!records.isEmpty()) {
       records.removeFirst().finish(error);
     }
@@ -92,7 +66,6 @@ final class UncommittedRecords {
       rollback.setTag("ROLLBACK");
       rollback.finish(null);
     }
-    releasedCount = 0;
   }
 
   void finishRolledBackRecords() {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -111,9 +110,8 @@ class HistoryFiguresTest extends ClusterFixture {
 
   /** With the long text, the entries exceed the memory that a session may keep for them. */
   @ParameterizedTest
-  @CsvSource({"0, false", "19000, true"})
-  void rollbackOfManyWritesShowsInTheHistory(int textLength, boolean hasRollbackRow)
-      throws SQLException {
+  @ValueSource(ints = {0, 19_000})
+  void rollbackOfManyWritesShowsInTheHistory(int textLength) throws SQLException {
     startCluster(1, 2);
     try (Connection connection =
             DriverManager.getConnection(cluster.getJdbcUrl() + "&preferQueryMode=simple");
@@ -129,7 +127,49 @@ class HistoryFiguresTest extends ClusterFixture {
             count(*) FILTER (WHERE command_tag = 'CREATE TABLE')
           FROM system.query_history
           """,
-          hasRollbackRow ? "501|t|t|1" : "501|f|f|1");
+          "501|f|f|1");
+    }
+  }
+
+  @Test
+  void commitOfManyWritesShowsInTheHistory() throws SQLException {
+    startCluster(1, 2);
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getJdbcUrl() + "&preferQueryMode=simple");
+        SqlClient client = new SqlClient(connection)) {
+      client.execute("CREATE TABLE t (name text)");
+      client.execute("INSERT INTO t VALUES ('%s');".formatted("a".repeat(19_000)).repeat(500));
+      waitForRows(
+          client,
+          """
+          SELECT count(*), count(DISTINCT query_id), sum(row_count)
+          FROM system.query_history WHERE command_tag = 'INSERT' AND length(query) > 19000
+          """,
+          "500|500|500");
+      assertThat(cluster.getNode("coordinator-0").getDisks().getFirst().list("history-spool"))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void rollbackRowCountsTheWritesBeyondTheSizeLimit() throws SQLException {
+    startCluster(1, 2);
+    try (Connection connection =
+            DriverManager.getConnection(cluster.getJdbcUrl() + "&preferQueryMode=simple");
+        SqlClient client = new SqlClient(connection)) {
+      client.execute("ALTER SYSTEM SET trivet.query_history_max_bytes = '2MB'");
+      client.execute("CREATE TABLE t (name text)");
+      String inserts = "INSERT INTO t VALUES ('%s');".formatted("a".repeat(19_000)).repeat(500);
+      client.assertError(inserts + "SELECT 1 / 0", "22012");
+      waitForRows(
+          client,
+          """
+          SELECT max(query) FILTER (WHERE command_tag = 'ROLLBACK') = format(
+            'ROLLBACK /* implicit, also of %s finished writes */',
+            count(*) FILTER (WHERE command_tag = 'INSERT'))
+          FROM system.query_history
+          """,
+          "t");
     }
   }
 

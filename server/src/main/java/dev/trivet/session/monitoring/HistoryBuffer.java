@@ -30,6 +30,11 @@ final class HistoryBuffer {
     }
   }
 
+  /** Counts entries that were lost before they reached the buffer. */
+  synchronized void addDroppedCount(long entryCount) {
+    droppedCount += entryCount;
+  }
+
   /** Does nothing if {@code entry} has been removed or dropped. */
   synchronized void replaceEntry(HistoryEntry entry, HistoryEntry replacement) {
     int index = entries.lastIndexOf(entry);

@@ -75,12 +75,20 @@ record HistoryEntry(
             .setValue("client_address", origin.clientAddress)
             .setValue("command_tag", tag == null ? null : tag.replaceFirst(" \\d.*", ""))
             .setValue("sqlstate", sqlState == null ? null : sqlState.getCode());
-    if (measurements != null && Futures.await(measurements.handle((_, error) -> error == null))) {
-      measurements.join().addValues(row);
+    QueryMeasurements summary = awaitMeasurements();
+    if (summary != null) {
+      summary.addValues(row);
       if (sqlState != null) {
-        row.setValue("progress", measurements.join().doneFraction());
+        row.setValue("progress", summary.doneFraction());
       }
     }
     return row;
+  }
+
+  /** Returns null if the statement has no plan, or if its measurements have failed. */
+  @Nullable QueryMeasurements awaitMeasurements() {
+    return measurements != null && Futures.await(measurements.handle((_, error) -> error == null))
+        ? measurements.join()
+        : null;
   }
 }

@@ -26,6 +26,7 @@ public final class HistoryService implements AutoCloseable {
 
   private final HistoryBuffer buffer;
   private final HistoryJournal journal;
+  private final HistorySpool spool;
   private final HistoryWriter writer;
   private final Duration interval;
   private final PeriodicTask task =
@@ -39,7 +40,7 @@ public final class HistoryService implements AutoCloseable {
 
   /**
    * With an {@code interval} of zero, only a request or a filling buffer causes a write, and {@code
-   * disk} gets no entries. {@code readColumn} returns the one column of a query of all stored
+   * disk} gets no journal. {@code readColumn} returns the one column of a query of all stored
    * entries.
    */
   public HistoryService(
@@ -54,6 +55,8 @@ public final class HistoryService implements AutoCloseable {
     if (!interval.isZero()) {
       history.setJournal(journal);
     }
+    spool = new HistorySpool(disk, JOURNAL_TIMEOUT);
+    history.setSpool(spool);
     writer = new HistoryWriter(services, buffer, journal, readColumn);
     intervalNumber = getIntervalNumber();
     services.transport().register(FlushHistory.class, _ -> awaitWrite());
@@ -84,13 +87,16 @@ public final class HistoryService implements AutoCloseable {
     CompletableFuture<Void> request = requestedWrite.getAndSet(null);
     if (request == null
         && intervalNumber == getIntervalNumber()
-        && (hasFailed || !buffer.needsEarlyWrite())) {
+        && (hasFailed || !(buffer.needsEarlyWrite() || spool.hasResolvedFiles()))) {
       return;
     }
     intervalNumber = getIntervalNumber();
     hasFailed = true;
     try {
-      writer.writeBatch();
+      do {
+        spool.moveEntries(buffer);
+        writer.writeBatch();
+      } while (spool.hasResolvedFiles());
       hasFailed = false;
     } finally {
       if (request != null) {

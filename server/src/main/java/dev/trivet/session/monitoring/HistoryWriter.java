@@ -52,8 +52,8 @@ final class HistoryWriter {
   private static final long MIN_FREE_BYTES = 64 << 20;
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A commit of the buffer's oldest {@code entries}, which has the load {@code loadId}. */
-  private record WrittenBatch(long loadId, List<HistoryEntry> entries) {}
+  /** A commit of the buffer's oldest {@code entries}, with a load for each series. */
+  private record WrittenBatch(List<Long> loadIds, List<HistoryEntry> entries) {}
 
   private final Services services;
   private final HistoryBuffer buffer;
@@ -146,18 +146,23 @@ final class HistoryWriter {
 
   private void resolveBatch() {
     WrittenBatch batch = unresolvedBatch;
-    if (batch != null && resolveLoad(batch.loadId)) {
+    if (batch != null && resolveLoads(batch.loadIds)) {
       removeEntries(batch.entries);
     }
     unresolvedBatch = null;
   }
 
-  /** Returns whether the load has committed. After the abort, it either has or never will. */
-  private boolean resolveLoad(long loadId) {
-    services.catalog().commitChanges(List.of(new Change.AbortLoads(List.of(loadId))));
+  /**
+   * Returns whether the loads have committed. After the abort, they either have or never will. A
+   * load's record is dropped with its table, so any one is the evidence.
+   */
+  private boolean resolveLoads(List<Long> loadIds) {
+    services.catalog().commitChanges(List.of(new Change.AbortLoads(loadIds)));
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       return snapshot.getState().loadHistory().stream()
-          .anyMatch(load -> load.loadId() == loadId && load.state() == LoadRecord.State.COMMITTED);
+          .anyMatch(
+              load ->
+                  loadIds.contains(load.loadId()) && load.state() == LoadRecord.State.COMMITTED);
     }
   }
 
@@ -226,8 +231,7 @@ final class HistoryWriter {
             load.finish(summary);
             loadIds.add(load.getTarget().loadId());
           });
-      // The first series is the last whose table, and with it the load's record, is dropped.
-      unresolvedBatch = new WrittenBatch(loadIds.getFirst(), entries);
+      unresolvedBatch = new WrittenBatch(loadIds, entries);
       transaction.commit();
       unresolvedBatch = null;
     }

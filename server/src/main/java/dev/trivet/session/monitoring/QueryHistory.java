@@ -13,8 +13,11 @@ import dev.trivet.sql.Identifiers;
 import java.net.InetAddress;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,7 @@ public final class QueryHistory {
           Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BUFFER_BYTE, this::createGapEntry);
   private final HistoryQuotas quotas = new HistoryQuotas();
   private volatile @Nullable HistoryJournal journal;
+  private volatile @Nullable HistorySpool spool;
 
   public QueryHistory(Services services, QueryLog log) {
     this.services = services;
@@ -121,6 +125,20 @@ public final class QueryHistory {
 
   void setJournal(HistoryJournal newJournal) {
     journal = newJournal;
+  }
+
+  void setSpool(HistorySpool newSpool) {
+    spool = newSpool;
+  }
+
+  /** The spool takes at most the history's size limit, beyond which the rows would be deleted. */
+  Optional<HistorySpool.SpoolFile> spoolEntries(List<HistoryEntry> entries) {
+    return Optional.ofNullable(spool)
+        .flatMap(current -> current.writeEntries(entries, getSettings().maxBytes()));
+  }
+
+  void resolveSpoolFile(HistorySpool.SpoolFile file, UnaryOperator<HistoryEntry> applyOutcome) {
+    Objects.requireNonNull(spool).resolveFile(file, applyOutcome);
   }
 
   /** A superuser has no quota, since it can change the limits. */

@@ -234,8 +234,8 @@ public final class QueryRecord {
   }
 
   /** Ends the record as a success, but leaves the outcome in the history to the caller. */
-  public PendingEntry finishWithoutOutcome() {
-    return new PendingEntry(history, finish(null, _ -> {}));
+  HistoryEntry finishWithoutOutcome() {
+    return finish(null, _ -> {});
   }
 
   private HistoryEntry finish(@Nullable TrivetException error, Consumer<HistoryEntry> sink) {
