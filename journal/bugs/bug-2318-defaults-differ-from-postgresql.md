@@ -7,7 +7,7 @@ succeeds, and PostgreSQL gives 42703. An independent tester, which is a model, f
 `ALTER TABLE` in their written order, whereas PostgreSQL runs drops first.
 
 **Fix.** `INSERT`, `UPDATE` and `MERGE` evaluate an immutable default when they bind it. One that reads the time or a setting still fails only for a row,
-as in PostgreSQL. `COPY` and `trivet load` without rows are unchanged.
+as in PostgreSQL. `COPY` is [bug 3122](bug-3122-empty-copy-with-a-failing-default.md).
 
 **The order is not changed, and is no defect.** `docs/tables.md` of ded4da57 promises the written order, and the statement does exactly that.
 PostgreSQL's order would turn a documented statement into an error, and give no user anything.

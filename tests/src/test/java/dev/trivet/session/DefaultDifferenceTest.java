@@ -1,8 +1,15 @@
 package dev.trivet.session;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.trivet.pgwire.SqlClientTestBase;
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringReader;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Bug 2318. */
 class DefaultDifferenceTest extends SqlClientTestBase {
@@ -28,6 +35,18 @@ class DefaultDifferenceTest extends SqlClientTestBase {
         "MERGE INTO failing_defaults USING failing_defaults s ON true WHEN NOT MATCHED THEN INSERT (id) VALUES (1)",
         "22012");
     client.execute("INSERT INTO failing_defaults VALUES (1, 2)");
+  }
+
+  /** Bug 3122. */
+  @Test
+  void failingDefaultFailsACopyWithoutRows() throws SQLException, IOException {
+    client.execute("CREATE TABLE empty_copy_defaults (id int, c int DEFAULT 1 / 0)");
+    CopyManager copies = client.connection().unwrap(PGConnection.class).getCopyAPI();
+
+    assertThatThrownBy(
+            () -> copies.copyIn("COPY empty_copy_defaults (id) FROM STDIN", Reader.nullReader()))
+        .hasFieldOrPropertyWithValue("SQLState", "22012");
+    copies.copyIn("COPY empty_copy_defaults FROM STDIN", new StringReader("1\t2\n"));
   }
 
   @Test

@@ -39,7 +39,8 @@ record CopyFromHandler(Statement.CopyFrom copy) implements StatementHandler {
         copy.columnNames().isEmpty() ? table.getColumnNames() : copy.columnNames();
     int[] fieldIndexes = findFieldIndexes(table, fieldNames);
     IntPredicate isAbsent = index -> fieldIndexes[index] == RecordConverter.ABSENT;
-    Map<Integer, Expression> defaults = context.createBinder().bindDefaults(table, isAbsent);
+    Map<Integer, Expression> defaults =
+        context.createBinder().bindAssignedDefaults(table, isAbsent);
     record.publish();
     Optional<OpenLoad> load = loads.openLoad(transaction, table);
     InputStream input =

@@ -210,12 +210,21 @@ public final class Binder {
    * Returns the defaults of those columns that have one and that are {@code isSelected}, by index.
    */
   public Map<Integer, Expression> bindDefaults(Table table, IntPredicate isSelected) {
-    DefaultBinder defaults = new DefaultBinder(context, table);
+    return bindDefaults(table, isSelected, new DefaultBinder(context, table)::bindColumn);
+  }
+
+  /** Like {@link #bindDefaults}, with {@link DefaultBinder#bindAssignedColumn}. */
+  public Map<Integer, Expression> bindAssignedDefaults(Table table, IntPredicate isSelected) {
+    return bindDefaults(table, isSelected, new DefaultBinder(context, table)::bindAssignedColumn);
+  }
+
+  private static Map<Integer, Expression> bindDefaults(
+      Table table, IntPredicate isSelected, Function<Integer, Expression> bindColumn) {
     List<String> names = table.getColumnNames();
     return table.getConstraints().defaults().keySet().stream()
         .map(names::indexOf)
         .filter(isSelected::test)
-        .collect(Collectors.toMap(index -> index, defaults::bindColumn));
+        .collect(Collectors.toMap(index -> index, bindColumn));
   }
 
   /** See {@link RowChangeBinder#bindWithdrawal}. */
