@@ -9,7 +9,7 @@ The size functions failed likewise.
 and `RelationOids` listed no indexes.
 
 **Fix.** `RelationOids` lists the indexes for a name in a column. The functions give NULL for a cast from an OID without a relation.
-A literal that names an index is still not resolved.
+A literal that names an index is [bug 3121](bug-3121-regclass-literal-of-an-index.md).
 
 **Test.** `object_identifiers.txt`, which also runs in PostgreSQL.
 

@@ -7,12 +7,15 @@ import dev.trivet.catalog.KeyConstraint.Reference;
 import dev.trivet.catalog.KeyConstraint.Timing;
 import dev.trivet.catalog.Table;
 import dev.trivet.sql.Identifiers;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.binder.NameResolver;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,6 +37,19 @@ record ListedKey(ObjectListing objects, Relation relation, Table table, KeyConst
 
   static Stream<ListedKey> streamIndexes(ObjectListing objects) {
     return streamKeys(objects).filter(listed -> listed.key.reference() == null);
+  }
+
+  /** Returns the key whose index has {@code name}, in the first schema of the path that has one. */
+  static Optional<ListedKey> findIndex(
+      ObjectListing objects, NameResolver resolver, QualifiedName name) {
+    String indexName = Identifiers.truncateName(name.name());
+    List<ListedKey> candidates =
+        streamIndexes(objects).filter(listed -> listed.key.name().equals(indexName)).toList();
+    return resolver.listSchemas(name).stream()
+        .flatMap(
+            schema ->
+                candidates.stream().filter(listed -> listed.table.getSchemaId() == schema.id()))
+        .findFirst();
   }
 
   /** Returns a test of whether the name of a key's index denotes it without a schema. */

@@ -128,6 +128,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
                 listed ->
                     describeClass(listed.getIndex())
                         .setValue("relkind", "i")
+                        .setValue("relbytes", 0L)
                         .setValue("relam", BTREE_OID)
                         .setValue("relowner", objects.getOid(listed.table().getOwnerId()))
                         .setValue("relvisible", isIndexVisible.test(listed))

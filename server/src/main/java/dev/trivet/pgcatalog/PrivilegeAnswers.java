@@ -4,6 +4,7 @@ import dev.trivet.catalog.AccessControl;
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectKind;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.columnar.DataType;
 import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
 import dev.trivet.pgcatalog.PrivilegeFunction.Question;
@@ -40,8 +41,16 @@ final class PrivilegeAnswers {
           new ColumnDefinition("privilege_key", DataType.TEXT, null),
           new ColumnDefinition("is_held", DataType.BOOLEAN, null));
 
-  /** {@code object} is null for a system table or its schema. {@code names} have no quotes. */
-  private record Target(int oid, List<String> names, @Nullable CatalogObject object) {}
+  /**
+   * {@code object} is null for a system table or its schema, and the table of an index. {@code
+   * names} have no quotes.
+   */
+  private record Target(
+      int oid, List<String> names, @Nullable CatalogObject object, boolean isIndex) {
+    Target(int oid, List<String> names, @Nullable CatalogObject object) {
+      this(oid, names, object, false);
+    }
+  }
 
   private final PrivilegeFunction function;
   private final AccessControl access;
@@ -82,15 +91,16 @@ final class PrivilegeAnswers {
                                             items.stream()
                                                 .anyMatch(
                                                     item ->
-                                                        isHeld(
-                                                            role.getValue(),
-                                                            target.object,
-                                                            item)))))));
+                                                        isHeld(role.getValue(), target, item)))))));
   }
 
-  private boolean isHeld(long roleId, @Nullable CatalogObject object, Question question) {
+  private boolean isHeld(long roleId, Target target, Question question) {
+    CatalogObject object = target.object;
     if (object == null) {
       return !question.grantOption() && !question.privilege().changesData();
+    }
+    if (target.isIndex) {
+      return access.hasPrivilege(roleId, object, Privilege.OWN);
     }
     return question.grantOption()
         ? access.findGrantorId(roleId, object, question.privilege()).isPresent()
@@ -135,9 +145,18 @@ final class PrivilegeAnswers {
     Target listed = targets.get(name.toString());
     return Map.of(
         text.replace("\"", ""),
-        listed != null && listed.object == null
-            ? listed
-            : createTarget(resolver.getObject(function.getKind(), name)));
+        listed != null && listed.object == null ? listed : resolveTarget(name));
+  }
+
+  private Target resolveTarget(QualifiedName name) {
+    return (function.getKind() == ObjectKind.TABLE && resolver.findRelation(name).isEmpty()
+            ? ListedKey.findIndex(objects, resolver, name).map(PrivilegeAnswers::createIndexTarget)
+            : Optional.<Target>empty())
+        .orElseGet(() -> createTarget(resolver.getObject(function.getKind(), name)));
+  }
+
+  private static Target createIndexTarget(ListedKey listed) {
+    return new Target(listed.getIndex().oid(), List.of(), listed.table(), true);
   }
 
   private Map<String, List<Question>> resolveQuestions(Expression argument) {
@@ -153,11 +172,14 @@ final class PrivilegeAnswers {
               .streamSchemas()
               .map(schema -> new Target(schema.oid(), List.of(schema.toString()), schema.stored()));
       case HAS_TABLE_PRIVILEGE ->
-          objects
-              .streamRelations()
-              .map(
-                  relation ->
-                      new Target(relation.oid(), objects.listNames(relation), relation.stored()));
+          Stream.concat(
+              objects
+                  .streamRelations()
+                  .map(
+                      relation ->
+                          new Target(
+                              relation.oid(), objects.listNames(relation), relation.stored())),
+              ListedKey.streamIndexes(objects).map(PrivilegeAnswers::createIndexTarget));
       case PG_HAS_ROLE -> objects.streamRoles().map(this::createTarget);
     };
   }

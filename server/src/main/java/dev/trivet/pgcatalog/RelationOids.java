@@ -1,6 +1,5 @@
 package dev.trivet.pgcatalog;
 
-import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Schema;
 import dev.trivet.columnar.DataType;
@@ -98,17 +97,32 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
         text.matches("\\d+|-")
             ? Optional.of(text)
             : findOid(SqlParser.parseQualifiedName(text), false).map(String::valueOf);
-    return key.flatMap(
-            oid ->
-                objects
-                    .streamRelations()
-                    .filter(relation -> oid.equals(Integer.toString(relation.oid())))
-                    .findAny())
-        .map(
-            relation ->
-                objects.isVisible(relation)
-                    ? Identifiers.quoteName(relation.name())
-                    : Identifiers.quoteName(relation.schema().name(), relation.name()));
+    return key.flatMap(this::findName);
+  }
+
+  private Optional<String> findName(String oid) {
+    Predicate<Relation> hasOid = relation -> oid.equals(Integer.toString(relation.oid()));
+    return objects
+        .streamRelations()
+        .filter(hasOid)
+        .findAny()
+        .map(relation -> formatName(relation, objects.isVisible(relation)))
+        .or(
+            () ->
+                ListedKey.streamIndexes(objects)
+                    .filter(listed -> hasOid.test(listed.getIndex()))
+                    .findAny()
+                    .map(
+                        listed ->
+                            formatName(
+                                listed.getIndex(),
+                                ListedKey.createVisibilityTest(objects).test(listed))));
+  }
+
+  private static String formatName(Relation relation, boolean isVisible) {
+    return isVisible
+        ? Identifiers.quoteName(relation.name())
+        : Identifiers.quoteName(relation.schema().name(), relation.name());
   }
 
   private Optional<Integer> findOid(QualifiedName name, boolean requiresRelation) {
@@ -117,12 +131,18 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
     if (systemSchema.isPresent()) {
       return Optional.of(ObjectListing.getSystemTableOid(systemSchema.get() + "." + name.name()));
     }
+    Optional<Integer> oid =
+        resolver
+            .findRelation(name)
+            .map(relation -> objects.getOid(relation.id()))
+            .or(
+                () ->
+                    ListedKey.findIndex(objects, resolver, name)
+                        .map(listed -> listed.getIndex().oid()));
     // Clients name tables of PostgreSQL's catalog that this one lacks.
-    Optional<? extends CatalogObject> relation =
-        requiresRelation && !isPostgresRelation(name)
-            ? Optional.of(resolver.getObject(ObjectKind.TABLE, name))
-            : resolver.findRelation(name);
-    return relation.map(found -> objects.getOid(found.id()));
+    return oid.isEmpty() && requiresRelation && !isPostgresRelation(name)
+        ? Optional.of(objects.getOid(resolver.getObject(ObjectKind.TABLE, name).id()))
+        : oid;
   }
 
   private static boolean isPostgresRelation(QualifiedName name) {

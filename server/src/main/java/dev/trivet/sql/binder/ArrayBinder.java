@@ -63,9 +63,10 @@ final class ArrayBinder {
   BoundArray bindArray(SqlExpression array, UnaryOperator<Expression> constantFolder) {
     Typing typing = context.getTyping();
     if (array instanceof SqlExpression.ArrayValue value) {
-      BoundArray written = bindConstructor(value);
-      return written.castElements(
-          Casts.findCommonType("ARRAY", written.elements()), typing::castImplicitly);
+      List<Expression> elements =
+          context.getObjectIdentifiers().convertLiterals(bindConstructor(value).elements());
+      return new BoundArray(DataType.UNKNOWN, elements, false)
+          .castElements(Casts.findCommonType("ARRAY", elements), typing::castImplicitly);
     }
     if (array instanceof SqlExpression.FunctionCall call && ArrayFunctions.isSplit(call)) {
       return new ArrayFunctions(context, expressions).bindSplit(call);

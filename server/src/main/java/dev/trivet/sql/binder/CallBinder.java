@@ -322,6 +322,13 @@ final class CallBinder {
           call.position());
     }
     List<Expression> arguments = expressions.bindAll(call.arguments());
+    if (Set.of("lag", "lead").contains(name) && arguments.size() == 3) {
+      List<Expression> values =
+          context
+              .getObjectIdentifiers()
+              .convertLiterals(List.of(arguments.getFirst(), arguments.getLast()));
+      arguments = List.of(values.getFirst(), arguments.get(1), values.getLast());
+    }
     Expression filter = bindFilter(call);
     Signature signature = WindowFunctions.resolve(name, getTypes(arguments));
     WindowBinder windows = new WindowBinder(context, expressions, calls);

@@ -1,12 +1,13 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.Functions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -39,13 +40,19 @@ final class ObjectIdentifiers {
   private static final Set<String> EQUALITY_OPERATORS =
       Set.of("=", "<>", "!=", "is_not_distinct_from");
 
+  /** These parse a literal as the other operand's type only if that is {@code "char"}. */
+  private static final Set<String> CHAR_OPERATORS = Set.of("<", "<=", ">", ">=", "nullif");
+
+  /** These return one of their arguments, which have a common type. */
+  private static final Set<String> CHOICE_FUNCTIONS = Set.of("coalesce", "greatest", "least");
+
   private static final String CHAR_FUNCTION = "convert_from_char";
 
   private final BindContext context;
   private final Map<Expression, String> outputFunctions = new HashMap<>();
 
   /** By identity, because an equal constant may be a plain text. */
-  private final Set<Expression> charConstants = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final IdentityHashMap<Expression, String> constantFunctions = new IdentityHashMap<>();
 
   ObjectIdentifiers(BindContext context) {
     this.context = context;
@@ -70,12 +77,82 @@ final class ObjectIdentifiers {
 
   /** Records that {@code value} is the result of a cast to {@code "char"}, and returns it. */
   Expression recordChar(Expression value) {
+    return recordFunction(value, CHAR_FUNCTION);
+  }
+
+  private Expression recordFunction(Expression value, String function) {
     if (value instanceof Expression.Constant) {
-      charConstants.add(value);
+      constantFunctions.put(value, function);
     } else {
-      outputFunctions.put(value, CHAR_FUNCTION);
+      outputFunctions.put(value, function);
     }
     return value;
+  }
+
+  /** Keeps the type of the {@code arguments} of a call that may have been folded. */
+  void recordChoice(String function, List<Expression> arguments, Expression result) {
+    if (result instanceof Expression.Constant constant
+        && !constant.isNull()
+        && hasRecords()
+        && CHOICE_FUNCTIONS.contains(function)
+        && CHAR_FUNCTION.equals(findCommonFunction(arguments))) {
+      constantFunctions.put(result, CHAR_FUNCTION);
+    }
+  }
+
+  /**
+   * Parses the untyped literals among {@code alternatives}, such as the branches of a CASE, as the
+   * type that all the others have, if that is one of this class.
+   */
+  List<Expression> convertLiterals(List<Expression> alternatives) {
+    if (!hasRecords()) {
+      return alternatives;
+    }
+    String function =
+        findCommonFunction(
+            alternatives.stream().filter(value -> !Typing.isUntyped(value)).toList());
+    return function == null
+        ? alternatives
+        : alternatives.stream().map(value -> convertLiteral(value, function)).toList();
+  }
+
+  /** Applies {@link #convertLiterals} to each column of {@code rows}, which have equal sizes. */
+  List<List<Expression>> convertRowLiterals(List<List<Expression>> rows) {
+    return hasRecords()
+        ? transposeRows(transposeRows(rows).stream().map(this::convertLiterals).toList())
+        : rows;
+  }
+
+  private static List<List<Expression>> transposeRows(List<List<Expression>> rows) {
+    return IntStream.range(0, rows.getFirst().size())
+        .mapToObj(index -> rows.stream().map(row -> row.get(index)).toList())
+        .toList();
+  }
+
+  /** Returns an untyped literal as a value that is recorded with {@code function}. */
+  private Expression convertLiteral(Expression value, String function) {
+    if (!(value instanceof Expression.Constant literal)
+        || literal.isNull()
+        || !Typing.isUntyped(literal)) {
+      return value;
+    }
+    String text = String.valueOf(literal.bytesValue());
+    if (function.equals(CHAR_FUNCTION)) {
+      return context.getTyping().castToChar(literal);
+    }
+    if (function.endsWith("out")) {
+      return text.matches("-|\\d{1,9}")
+          ? Expression.Constant.ofLong(
+              DataType.INTEGER, text.equals("-") ? 0 : Long.parseLong(text))
+          : bindCall(function.replaceFirst("out$", "in"), literal);
+    }
+    if (function.equals("regclassin") || text.equals("-")) {
+      // A lookup for each name of a long list would exceed the limit on tables.
+      String name =
+          context.getSession().getVirtualTables().normalizeRelationName(text).orElse(text);
+      return recordFunction(Expression.Constant.ofString(DataType.TEXT, name), function);
+    }
+    return recordFunction(convertToName(bindCall(function, literal)), function);
   }
 
   /** Records that each of {@code targets} has the values of the source at its index. */
@@ -113,7 +190,10 @@ final class ObjectIdentifiers {
           "||", List.of(value, Expression.Constant.ofString(DataType.TEXT, "")));
     }
     if (function.equals(CHAR_FUNCTION)) {
-      return type.equals(DataType.INTEGER) ? Functions.resolve(function, List.of(value)) : value;
+      if (!type.equals(DataType.INTEGER)) {
+        throw new TrivetException(SqlState.CANNOT_COERCE, "cannot cast type \"char\" to " + type);
+      }
+      return Functions.resolve(function, List.of(value));
     }
     return type.isInteger() ? convertToNumber(bindCall(function, value)) : value;
   }
@@ -124,33 +204,28 @@ final class ObjectIdentifiers {
           convertComparedValue(arguments.getFirst(), arguments.getLast()),
           convertComparedValue(arguments.getLast(), arguments.getFirst()));
     }
+    if (hasRecords()
+        && (CHOICE_FUNCTIONS.contains(function)
+            || (CHAR_OPERATORS.contains(function)
+                && arguments.stream().map(this::findFunction).anyMatch(CHAR_FUNCTION::equals)))) {
+      return convertLiterals(arguments);
+    }
     return TEXT_FUNCTIONS.contains(function)
         ? arguments.stream().map(this::convertToName).toList()
         : arguments;
   }
 
-  /** If {@code other} is an object's name, returns a literal or an identifier in that spelling. */
+  /**
+   * If {@code other} is an object's name or a {@code "char"}, returns a literal or an identifier in
+   * that spelling.
+   */
   Expression convertComparedValue(Expression value, Expression other) {
     String function = other.type().isString() ? findFunction(other) : null;
-    if (function == null || function.equals(CHAR_FUNCTION)) {
+    if (function == null) {
       return value;
     }
-    if (!(value instanceof Expression.Constant literal)
-        || literal.isNull()
-        || !Typing.isUntyped(literal)) {
-      return convertToName(value);
-    }
-    if (!function.equals("regclassin")) {
-      return convertToName(bindCall(function, literal));
-    }
-    // A lookup for each name of a long list would exceed the limit on tables. An index keeps its
-    // text.
-    return context
-        .getSession()
-        .getVirtualTables()
-        .normalizeRelationName(String.valueOf(literal.bytesValue()))
-        .map(name -> Expression.Constant.ofString(DataType.TEXT, name))
-        .orElse(literal);
+    Expression converted = convertLiteral(value, function);
+    return function.equals(CHAR_FUNCTION) ? converted : convertToName(converted);
   }
 
   /**
@@ -211,7 +286,7 @@ final class ObjectIdentifiers {
   }
 
   private boolean hasRecords() {
-    return !outputFunctions.isEmpty() || !charConstants.isEmpty();
+    return !outputFunctions.isEmpty() || !constantFunctions.isEmpty();
   }
 
   private static boolean isValidType(String function, DataType type) {
@@ -226,10 +301,7 @@ final class ObjectIdentifiers {
     if (!hasRecords()) {
       return null;
     }
-    if (charConstants.contains(value)) {
-      return CHAR_FUNCTION;
-    }
-    String recorded = outputFunctions.get(value);
+    String recorded = constantFunctions.getOrDefault(value, outputFunctions.get(value));
     if (recorded != null) {
       return recorded;
     }
@@ -239,8 +311,7 @@ final class ObjectIdentifiers {
               case Expression.Coalesce coalesce -> coalesce.arguments();
               case Expression.Case choice ->
                   Plans.concatenate(choice.results(), List.of(choice.otherwise()));
-              case Expression.Call call
-                  when Set.of("greatest", "least").contains(call.function()) ->
+              case Expression.Call call when CHOICE_FUNCTIONS.contains(call.function()) ->
                   call.arguments();
               default -> List.of();
             });
@@ -256,8 +327,9 @@ final class ObjectIdentifiers {
         alternatives.stream()
             .filter(
                 value ->
-                    !(value instanceof Expression.Constant constant
-                        && (constant.isNull() || constant.type().equals(DataType.INTEGER))))
+                    constantFunctions.containsKey(value)
+                        || !(value instanceof Expression.Constant constant
+                            && (constant.isNull() || constant.type().equals(DataType.INTEGER))))
             .<@Nullable String>map(this::findFunction)
             .distinct()
             .toList();

@@ -6,6 +6,7 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.SortKey;
 import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.Plans;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -40,6 +41,15 @@ record Relation(
   /** Returns the column at {@code index}, or its value if that has no type yet. */
   Expression getValue(int index) {
     return untypedValues.getOrDefault(columns.get(index), columns.get(index));
+  }
+
+  /** Replaces each of {@code untypedValues} with the element of {@code row} at its index. */
+  Relation withLiteralValues(List<Expression> row) {
+    Map<Column, Expression> values = new HashMap<>(untypedValues);
+    for (int index = 0; index < columns.size(); index++) {
+      values.replace(columns.get(index), row.get(index));
+    }
+    return new Relation(plan, columns, names, order, resultOrder, values);
   }
 
   Relation withPlan(PlanNode newPlan) {

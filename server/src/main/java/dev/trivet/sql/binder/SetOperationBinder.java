@@ -33,9 +33,10 @@ final class SetOperationBinder {
   Relation bind(SetOperation operation, Scope scope) {
     QueryBinder queries = new QueryBinder(context);
     List<Relation> operands =
-        operation.operands().stream()
-            .map(body -> queries.bindQuery(Query.of(body), scope))
-            .toList();
+        convertLiterals(
+            operation.operands().stream()
+                .map(body -> queries.bindQuery(Query.of(body), scope))
+                .toList());
     List<Relation> prefix = new ArrayList<>();
     Set<List<DataType>> seenTypes = new HashSet<>();
     for (Relation operand : operands) {
@@ -59,6 +60,27 @@ final class SetOperationBinder {
                 .toList(),
             rows.columns());
     return rows;
+  }
+
+  /** See {@link ObjectIdentifiers#convertLiterals}. */
+  private List<Relation> convertLiterals(List<Relation> operands) {
+    int columnCount = operands.getFirst().columns().size();
+    if (columnCount == 0
+        || operands.stream().anyMatch(operand -> operand.columns().size() != columnCount)) {
+      return operands;
+    }
+    List<List<Expression>> rows =
+        context
+            .getObjectIdentifiers()
+            .convertRowLiterals(
+                operands.stream()
+                    .map(
+                        operand ->
+                            IntStream.range(0, columnCount).mapToObj(operand::getValue).toList())
+                    .toList());
+    return IntStream.range(0, operands.size())
+        .mapToObj(index -> operands.get(index).withLiteralValues(rows.get(index)))
+        .toList();
   }
 
   /**

@@ -87,6 +87,7 @@ final class Typing {
     List<Expression> arguments = objectIdentifiers.convertArguments(name, givenArguments);
     Expression call = resolveInZone(zone -> Functions.resolve(name, arguments, zone));
     writtenForms.recordOperands(call, arguments);
+    objectIdentifiers.recordChoice(name, arguments, call);
     if (name.equals("nullif")
         && call instanceof Expression.Case choice
         && !call.equals(arguments.getFirst())) {
@@ -171,7 +172,11 @@ final class Typing {
   }
 
   Expression resolveCase(
-      List<Expression> conditions, List<Expression> results, Expression otherwise) {
+      List<Expression> conditions, List<Expression> givenResults, Expression givenOtherwise) {
+    List<Expression> branches =
+        objectIdentifiers.convertLiterals(Plans.concatenate(givenResults, List.of(givenOtherwise)));
+    List<Expression> results = branches.subList(0, givenResults.size());
+    Expression otherwise = branches.getLast();
     Expression resolved =
         resolveInZone(zone -> Functions.resolveCase(conditions, results, otherwise, zone));
     hasConditional = true;

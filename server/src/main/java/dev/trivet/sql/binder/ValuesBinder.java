@@ -30,7 +30,10 @@ final class ValuesBinder {
   /** Gives each column the common type of its values. */
   Relation bind(QueryBody.ValueRows values) {
     int columnCount = getColumnCount(values);
-    List<List<Expression>> rows = values.rows().stream().map(expressions::bindAll).toList();
+    List<List<Expression>> rows =
+        context
+            .getObjectIdentifiers()
+            .convertRowLiterals(values.rows().stream().map(expressions::bindAll).toList());
     List<Column> columns = new ArrayList<>();
     for (int index = 0; index < columnCount; index++) {
       DataType type = Casts.findCommonType("VALUES", getColumnValues(rows, index));
