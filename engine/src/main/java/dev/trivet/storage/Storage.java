@@ -64,7 +64,6 @@ import dev.trivet.storage.table.StorageMessages.RecordMissingLoads;
 import dev.trivet.storage.table.StorageMessages.RecordRemoval;
 import dev.trivet.storage.table.StorageMessages.ReleaseForeignFiles;
 import dev.trivet.storage.table.StorageMessages.SealLoad;
-import dev.trivet.storage.table.TableSpace;
 import dev.trivet.storage.table.TableVersion;
 import dev.trivet.storage.write.AppendPermits;
 import dev.trivet.storage.write.AppendRows;
@@ -98,6 +97,7 @@ public final class Storage implements AutoCloseable {
   private final SectionStore store;
   private final LegacyLoads legacyLoads;
   private final FileRewriter rewriter;
+  private final LoadCompactor compactor;
   private final StagingArea staging;
   private final LoadSealer sealer;
   private final AppendPermits appendPermits;
@@ -158,9 +158,8 @@ public final class Storage implements AutoCloseable {
     transport.registerWithPayload(ReadStagedRows.class, call -> transfer.readRows(call.request()));
     transport.register(SealLoad.class, sealer::sealClientLoad);
     new StagedRowMerger(transport, staging, sealer, diskSet, loadAccount).registerHandlers();
-    transport.register(
-        CompactLoads.class,
-        new LoadCompactor(scanResources, staging, sealer, sizing, maintenanceAccount)::compact);
+    compactor = new LoadCompactor(scanResources, staging, sealer, sizing, maintenanceAccount);
+    transport.register(CompactLoads.class, compactor::compact);
     // With a limit of its own, a copy does not queue behind a compaction that waits for a query.
     SectionCopier copier =
         new SectionCopier(
@@ -361,21 +360,20 @@ public final class Storage implements AutoCloseable {
   }
 
   public Inventory listInventory() {
+    // A rewrite or merge may start or end during the listing.
+    long earlierRewriteBytes = getRewriteBytes();
     return new Inventory(
         legacyLoads.listVisibleLoads(),
         staging.listLoadIds(),
         historyFile.getHistory(),
         diskSet.getFreeBytes(),
-        measureSpace(),
+        store.measureSpace().withRewriteBytes(Math.max(earlierRewriteBytes, getRewriteBytes())),
         removalFile.getVersion(),
         removalFile.getMissingLoadIds());
   }
 
-  /** A rewrite may start or end during the measurement. */
-  private TableSpace measureSpace() {
-    long earlierBytes = rewriter.getRewriteBytes();
-    TableSpace space = store.measureSpace();
-    return space.withRewriteBytes(Math.max(earlierBytes, rewriter.getRewriteBytes()));
+  private long getRewriteBytes() {
+    return rewriter.getRewriteBytes() + compactor.getUnfinishedBytes();
   }
 
   private Inventory beginRound(BeginRound request) {

@@ -60,6 +60,15 @@ public record Retention(long commitMicros, long startMicros, Map<Long, TableHist
     return histories.values().stream().flatMap(TableHistory::streamStoredLoads);
   }
 
+  /** Returns whether a merge may leave {@code source} retained, for rows that it omits. */
+  public boolean retainsAfterMerge(StoredLoad source) {
+    return source.deletions().loadIds().stream()
+        .anyMatch(
+            loadId ->
+                histories.values().stream()
+                    .anyMatch(history -> history.commitRanges().containsKey(loadId)));
+  }
+
   /** Returns the dropped tables, the last one first. */
   public List<TableHistory.DroppedTable> listDroppedTables() {
     return histories.values().stream()

@@ -8,21 +8,29 @@ import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.storage.table.StoredLoad;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Merges a table's loads of one {@link CompactionTier}, since a scan pays seeks for each. It also
  * rewrites each load that has many deleted rows, or predates a split or file format 2.
  */
 final class Compactor {
+  private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
+
   /** A large rewrite that keeps failing, as on a full disk, takes at most a tenth of the time. */
   private static final int RETRY_DELAY_RATIO = 9;
 
@@ -41,11 +49,16 @@ final class Compactor {
   /** A table's loads, and when this compactor first saw them. */
   private record Observation(List<StoredLoad> loads, long sinceNanos) {}
 
+  private record RewriteWait(boolean isSplit, String message) {}
+
   private final Map<Long, Observation> observations = new HashMap<>();
   private final Map<Long, Long> retryNanosByTable = new HashMap<>();
 
   /** The sources of merges that lacked space. Other loads of their tables go first. */
   private final Map<Long, Long> retryNanosByLoad = new HashMap<>();
+
+  /** For each table that has a load whose required rewrite lacks space. */
+  private final Map<Long, RewriteWait> waitsByTable = new ConcurrentHashMap<>();
 
   private final CompactionTier tier;
   private final Clock clock;
@@ -64,9 +77,9 @@ final class Compactor {
    * its commit causes.
    */
   void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds) {
-    observations
-        .keySet()
-        .retainAll(snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet()));
+    Set<Long> tableIds = snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet());
+    observations.keySet().retainAll(tableIds);
+    waitsByTable.keySet().retainAll(tableIds);
     retryNanosByTable.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
     retryNanosByLoad.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
     TrivetException failure = null;
@@ -92,6 +105,11 @@ final class Compactor {
     }
   }
 
+  /** Returns why the split of each table waits. Thread-safe. */
+  Stream<String> streamSplitWarnings() {
+    return waitsByTable.values().stream().filter(RewriteWait::isSplit).map(RewriteWait::message);
+  }
+
   /**
    * For rows and for deletions, runs at most one merge and rewrites at most one outdated load.
    * Returns whether it did any.
@@ -100,18 +118,29 @@ final class Compactor {
     boolean isQuiet = isQuiet(table) && !table.isInternal();
     boolean defersMerge = table.isInternal() && table.loads().size() < MIN_INTERNAL_LOAD_COUNT;
     int bucketCount = snapshot.getPlacement().getBucketCount();
+    Predicate<StoredLoad> needsSplit =
+        load -> snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount;
     Predicate<StoredLoad> needsRewrite =
-        load ->
-            snapshot.getState().getReplicaMap(load).getBucketCount() < bucketCount
-                || load.deletions().rowCount()
-                    > (isQuiet && load.isTiny() ? 0 : MAX_DELETED_FRACTION * load.rowCount());
+        needsSplit.or(
+            load ->
+                load.deletions().rowCount()
+                    > (isQuiet && load.isTiny() ? 0 : MAX_DELETED_FRACTION * load.rowCount()));
     Predicate<List<StoredLoad>> reserveMerge =
-        sources -> tryReserveSpace(snapshot, sources, MergeSpace.OPTIONAL_FRACTION);
+        sources ->
+            sources.stream().noneMatch(load -> retryNanosByLoad.containsKey(load.loadId()))
+                && getSpace.get().tryReserve(snapshot, sources, MergeSpace.OPTIONAL_FRACTION);
+    List<RewriteWait> waits = new ArrayList<>();
     Predicate<StoredLoad> reserveRewrite =
-        load ->
-            needsRewrite.test(load)
-                ? tryReserveSpace(snapshot, List.of(load), MergeSpace.REQUIRED_FRACTION)
-                : format1LoadIds.contains(load.loadId()) && reserveMerge.test(List.of(load));
+        load -> {
+          if (!needsRewrite.test(load)) {
+            return format1LoadIds.contains(load.loadId()) && reserveMerge.test(List.of(load));
+          }
+          Optional<String> shortage = reserveRewriteSpace(snapshot, load);
+          shortage.ifPresentOrElse(
+              cause -> waits.add(describeWait(table, needsSplit.test(load), cause)),
+              () -> recordWaits(table, waits));
+          return shortage.isEmpty();
+        };
     // Deletions come first, so that a rewrite of rows reads few of them.
     boolean mergedDeletions =
         compactLoads(
@@ -129,7 +158,28 @@ final class Compactor {
                 : limitSources(tier.chooseSources(loads, isQuiet), reserveMerge),
             reserveRewrite,
             sources -> mergeRows(table, sources, openChanges.getDeletionLoadIds()));
+    recordWaits(table, waits);
     return mergedRows || mergedDeletions;
+  }
+
+  private static RewriteWait describeWait(Table table, boolean isSplit, String cause) {
+    return new RewriteWait(
+        isSplit,
+        "the %s of a load of table \"%s\" waits: %s"
+            .formatted(isSplit ? "bucket split" : "rewrite", table.name(), cause));
+  }
+
+  /** Logs only the start of a wait, because every round repeats the attempt. */
+  private void recordWaits(Table table, List<RewriteWait> waits) {
+    RewriteWait wait = waits.stream().max(Comparator.comparing(RewriteWait::isSplit)).orElse(null);
+    if (wait == null) {
+      waitsByTable.remove(table.id());
+      return;
+    }
+    RewriteWait previous = waitsByTable.put(table.id(), wait);
+    if (previous == null || previous.isSplit != wait.isSplit) {
+      LOG.warn(wait.message);
+    }
   }
 
   /**
@@ -166,10 +216,11 @@ final class Compactor {
             tier.chooseSources(sources.subList(0, sources.size() * 7 / 8), false), reserveMerge);
   }
 
-  private boolean tryReserveSpace(
-      CatalogSnapshot snapshot, List<StoredLoad> sources, double fraction) {
-    return sources.stream().noneMatch(load -> retryNanosByLoad.containsKey(load.loadId()))
-        && getSpace.get().tryReserve(snapshot, sources, fraction);
+  /** Returns the shortage that prevents the reservation, if any. */
+  private Optional<String> reserveRewriteSpace(CatalogSnapshot snapshot, StoredLoad load) {
+    return retryNanosByLoad.containsKey(load.loadId())
+        ? Optional.of("its last attempt found a disk full")
+        : getSpace.get().reserveSpace(snapshot, List.of(load), MergeSpace.REQUIRED_FRACTION);
   }
 
   private void runMerge(List<StoredLoad> sources, Consumer<List<Long>> merge) {

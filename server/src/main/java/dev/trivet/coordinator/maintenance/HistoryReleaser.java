@@ -19,8 +19,8 @@ record HistoryReleaser(Catalog catalog) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryReleaser.class);
 
   /**
-   * Returns whether another round should follow: it has released something, or {@code state} was
-   * outdated. See {@link ReleasePlan} for {@code workers}.
+   * Returns whether another round should follow: it has released or aborted something, or {@code
+   * state} was outdated. See {@link ReleasePlan} for {@code workers}.
    */
   boolean releaseHistory(
       CatalogState state,
@@ -52,6 +52,10 @@ record HistoryReleaser(Catalog catalog) {
       LOG.debug("the release will be planned again: {}", e.getMessage());
       return true;
     }
+    plan.getAbortReasons()
+        .forEach(
+            (loadId, reason) ->
+                LOG.warn("aborted merge {} to keep retained data, because {}", loadId, reason));
     plan.getReasons()
         .forEach(
             (tableId, reason) ->

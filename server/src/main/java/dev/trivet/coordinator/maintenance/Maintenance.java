@@ -18,7 +18,10 @@ import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.DomainSeparation;
 import dev.trivet.coordinator.transaction.LastReplicaMaps;
 import dev.trivet.coordinator.transaction.Transactions;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import dev.trivet.node.Node;
+import dev.trivet.node.NodeMessages.PlacementWarnings;
 import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.node.SpaceGuard;
@@ -44,6 +47,10 @@ public final class Maintenance implements AutoCloseable {
 
   /** Only a worker's inventory tells of a corrupt section, so rounds also run without a cause. */
   private static final int MAX_SKIPPED_ROUNDS = 10;
+
+  /** Asks the leader why bucket splits wait. Other coordinators reply with no message. */
+  @MessageId("maintenance.get_split_warnings")
+  public record GetSplitWarnings() implements Request<PlacementWarnings> {}
 
   /** A round that left nothing to do need not repeat until one of these changes. */
   private record Inputs(long catalogVersion, List<String> workerStates) {}
@@ -105,6 +112,7 @@ public final class Maintenance implements AutoCloseable {
                     transactions.getAddressedLoadIds(), transactions.getCandidateLoadIds()));
     PinnedRepairPlan.registerHandler(node.getTransport(), lastReplicaMaps);
     RetiringWorkers.registerHandler(node.getTransport(), catalog, transactions);
+    List<Compactor> compactors = new ArrayList<>();
     for (CompactionTier tier : CompactionTier.values()) {
       Compactor compactor =
           new Compactor(
@@ -112,9 +120,11 @@ public final class Maintenance implements AutoCloseable {
               new LoadMerger(
                   catalog, transactions, membership, node.getTransport(), node.getClock()),
               () -> mergeSpace);
+      compactors.add(compactor);
       compactions.add(
           new PeriodicTask("compaction", Duration.ofDays(1), () -> compactTables(compactor)));
     }
+    node.getTransport().register(GetSplitWarnings.class, _ -> listSplitWarnings(compactors));
     rounds =
         new PeriodicTask(
             "maintenance", node.getConfig().timing().maintenanceInterval(), this::runRound);
@@ -143,6 +153,13 @@ public final class Maintenance implements AutoCloseable {
       rounds.trigger();
     }
     return canRelease;
+  }
+
+  private PlacementWarnings listSplitWarnings(List<Compactor> compactors) {
+    return new PlacementWarnings(
+        catalog.isLeader()
+            ? compactors.stream().flatMap(Compactor::streamSplitWarnings).sorted().toList()
+            : List.of());
   }
 
   private void compactTables(Compactor compactor) {

@@ -16,6 +16,7 @@ import dev.trivet.storage.table.StorageMessages.Inventory;
 import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableSpace;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,16 +52,12 @@ final class ReleasePlan {
   private static final long MEMORY_BYTES_PER_SECTION = 8 << 10;
 
   /** Twice the fraction at which a worker's writes wait, so that they rarely do. */
-  private static final double MIN_FREE_FRACTION = 2 * SpaceGuard.MIN_FREE_FRACTION;
+  static final double MIN_FREE_FRACTION = 2 * SpaceGuard.MIN_FREE_FRACTION;
 
   /**
-   * The limit for a shortage that only substitute copies, merges or rewrites cause, because it is
-   * temporary.
+   * The limit for a shortage that only substitute copies or merges cause, because it is temporary.
    */
   static final double MIN_FREE_FRACTION_WITH_SUBSTITUTES = 1.25 * SpaceGuard.MIN_FREE_FRACTION;
-
-  /** The part of the free space that a merge's current file takes with its staged rows. */
-  private static final double UNFINISHED_FILE_FRACTION = 0.05;
 
   /** The expiry of each commit would otherwise be an entry, and cause a round. */
   private static final double EXPIRY_SLACK_FRACTION = 0.01;
@@ -73,6 +70,7 @@ final class ReleasePlan {
   private final Map<Long, TableHistory> remaining;
   private final Map<Long, Long> untilMicrosByTable = new TreeMap<>();
   private final Map<Long, String> reasonsByTable = new TreeMap<>();
+  private final Map<Long, String> abortReasonsByLoad = new TreeMap<>();
   private final long expiryMicros;
   private final boolean hasExpired;
 
@@ -124,15 +122,24 @@ final class ReleasePlan {
                         || !state.history().containsEntry(loadId)));
   }
 
-  /** Returns no changes if there is nothing to release. */
+  /** Returns no changes if there is nothing to release or abort. */
   List<Change> createChanges() {
-    if (!hasExpired && untilMicrosByTable.isEmpty()) {
-      return List.of();
+    List<Change> changes = new ArrayList<>();
+    if (hasExpired || !untilMicrosByTable.isEmpty()) {
+      changes.add(
+          new Change.Require(
+              List.of(Precondition.SameRetention.of(state, untilMicrosByTable.keySet()))));
+      changes.add(new Change.ReleaseHistory(expiryMicros, untilMicrosByTable));
     }
-    return List.of(
-        new Change.Require(
-            List.of(Precondition.SameRetention.of(state, untilMicrosByTable.keySet()))),
-        new Change.ReleaseHistory(expiryMicros, untilMicrosByTable));
+    if (!abortReasonsByLoad.isEmpty()) {
+      changes.add(new Change.AbortLoads(List.copyOf(abortReasonsByLoad.keySet())));
+    }
+    return changes;
+  }
+
+  /** Returns, by load id, why each merge is aborted in place of a release. */
+  Map<Long, String> getAbortReasons() {
+    return abortReasonsByLoad;
   }
 
   /** Returns, by table id, which times are released before they expire, and why. */
@@ -175,61 +182,71 @@ final class ReleasePlan {
 
   /**
    * Files that are neither retained nor {@code isUsed} count as free, because a round deletes them.
-   * So do damaged files. A worker that lacks a disk causes no release: repair fills its other
-   * disks, and a mount may end that shortage.
+   * So do damaged files, and those of unfinished rewrites. A worker that lacks a disk causes no
+   * release: repair fills its other disks, and a mount may end that shortage.
    */
   private void freeSpace(String nodeId, Inventory inventory, LongPredicate isUsed) {
     TableSpace space = inventory.space();
-    double missingBytes = space.computeShortageBytes(MIN_FREE_FRACTION) - space.damagedBytes();
+    double missingBytes =
+        space.computeShortageBytes(MIN_FREE_FRACTION) - space.damagedBytes() - space.rewriteBytes();
     if (missingBytes <= 0 || !space.hasAllDisks()) {
       return;
     }
-    missingBytes -=
-        Math.min(
-            (double) sumSubstituteBytes(nodeId, inventory)
-                + sumMergeBytes(inventory)
-                + space.rewriteBytes(),
-            (MIN_FREE_FRACTION - MIN_FREE_FRACTION_WITH_SUBSTITUTES) * space.capacityBytes());
-    if (missingBytes <= 0) {
-      return;
-    }
-    Map<Long, Long> unusedBytes =
-        inventory.loads().stream()
-            .filter(load -> !isUsed.test(load.loadId()))
-            .collect(Collectors.toMap(LoadInventory::loadId, LoadInventory::storedBytes));
-    double allowedBytes =
-        Math.max(0, unusedBytes.values().stream().mapToLong(Long::longValue).sum() - missingBytes);
-    releaseExcess(
+    Map<Long, Long> unusedBytes = selectStoredBytes(inventory, isUsed.negate());
+    ToLongFunction<TableHistory> getRetainedBytes =
         history ->
             history
                 .streamStoredLoads()
                 .mapToLong(load -> unusedBytes.getOrDefault(load.loadId(), 0L))
-                .sum(),
-        (long) allowedBytes,
-        Comparator.comparingLong(Share::oldestMicros),
+                .sum();
+    String reason =
         "worker %s has only %d of %d bytes free"
-            .formatted(nodeId, space.freeBytes(), space.capacityBytes()));
+            .formatted(nodeId, space.freeBytes(), space.capacityBytes());
+    long maxTemporaryBytes =
+        (long) ((MIN_FREE_FRACTION - MIN_FREE_FRACTION_WITH_SUBSTITUTES) * space.capacityBytes());
+    long temporaryBytes =
+        Math.min(
+            sumSubstituteBytes(nodeId, inventory) + sumReplacedBytes(inventory), maxTemporaryBytes);
+    Map<Long, Long> mergeBytes = selectStoredBytes(inventory, this::isRunningMerge);
+    long bytesAfterAbort =
+        (long) (sumValues(unusedBytes) + temporaryBytes + sumValues(mergeBytes) - missingBytes);
+    long allowedBytes =
+        bytesAfterAbort - Math.max(0, temporaryBytes + sumValues(mergeBytes) - maxTemporaryBytes);
+    // MergeSpace cannot foresee the removals and loads that follow the start of a merge.
+    if (bytesAfterAbort > Math.max(0, allowedBytes)
+        && remaining.values().stream().mapToLong(getRetainedBytes).sum()
+            > Math.max(0, allowedBytes)) {
+      mergeBytes.keySet().forEach(loadId -> abortReasonsByLoad.put(loadId, reason));
+      allowedBytes = bytesAfterAbort;
+    }
+    releaseExcess(
+        getRetainedBytes,
+        Math.max(0, allowedBytes),
+        Comparator.comparingLong(Share::oldestMicros),
+        reason);
   }
 
-  /**
-   * Returns the space of the running merges, and of the replaced loads that snapshots still read.
-   */
-  private long sumMergeBytes(Inventory inventory) {
-    Set<Long> mergeIds =
-        state.runningLoads().values().stream()
-            .filter(LoadRecord::compaction)
-            .map(LoadRecord::loadId)
-            .collect(Collectors.toSet());
+  private boolean isRunningMerge(long loadId) {
+    LoadRecord load = state.runningLoads().get(loadId);
+    return load != null && load.compaction();
+  }
+
+  /** Returns the space of the replaced loads that snapshots still read. */
+  private long sumReplacedBytes(Inventory inventory) {
     Set<Long> replacedIds = new HashSet<>(pinnedIds);
     replacedIds.removeAll(state.getStoredLoads().keySet());
-    long storedBytes =
-        inventory.loads().stream()
-            .filter(load -> mergeIds.contains(load.loadId()) || replacedIds.contains(load.loadId()))
-            .mapToLong(LoadInventory::storedBytes)
-            .sum();
-    return inventory.stagedLoadIds().stream().anyMatch(mergeIds::contains)
-        ? storedBytes + (long) (UNFINISHED_FILE_FRACTION * inventory.space().freeBytes())
-        : storedBytes;
+    return sumValues(selectStoredBytes(inventory, replacedIds::contains));
+  }
+
+  /** Returns the size of each load of {@code inventory} that {@code isSelected}, by load id. */
+  private static Map<Long, Long> selectStoredBytes(Inventory inventory, LongPredicate isSelected) {
+    return inventory.loads().stream()
+        .filter(load -> isSelected.test(load.loadId()))
+        .collect(Collectors.toMap(LoadInventory::loadId, LoadInventory::storedBytes));
+  }
+
+  private static long sumValues(Map<Long, Long> bytesByLoad) {
+    return bytesByLoad.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns the size of the worker's sections whose buckets have their homes on other workers. */

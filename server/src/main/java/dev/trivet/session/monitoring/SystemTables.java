@@ -11,12 +11,14 @@ import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
+import dev.trivet.coordinator.maintenance.Maintenance.GetSplitWarnings;
 import dev.trivet.coordinator.maintenance.RetiringWorkers;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeMessages.ClusterStatus;
 import dev.trivet.node.NodeMessages.GetStatus;
+import dev.trivet.node.NodeMessages.PlacementWarnings;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgcatalog.CatalogRow;
 import dev.trivet.pgcatalog.CatalogSource;
@@ -197,14 +199,23 @@ public record SystemTables(StatementContext context) implements CatalogSource {
                     address.withRack(Objects.requireNonNull(statuses.get(address.nodeId())).rack()))
             .toList();
     List<WorkerStatus> workers = KnownWorkers.listWorkers(services);
-    return Stream.concat(
+    return Stream.of(
             RackWarnings.checkCoordinators(
                 services.coordinators().size(),
                 addresses,
                 workers.stream().map(WorkerStatus::address).toList())
                 .stream(),
-            RackWarnings.checkWorkers(services).stream())
+            RackWarnings.checkWorkers(services).stream(),
+            fetchSplitWarnings(services, List.copyOf(statuses.keySet())))
+        .flatMap(messages -> messages)
         .map(message -> new CatalogRow().setValue("message", message));
+  }
+
+  private static Stream<String> fetchSplitWarnings(Services services, List<String> coordinatorIds) {
+    Map<String, CompletableFuture<PlacementWarnings>> calls =
+        services.transport().callAll(coordinatorIds, new GetSplitWarnings());
+    Futures.awaitQuietly(calls.values(), STATUS_TIMEOUT);
+    return Futures.getResults(calls).values().stream().flatMap(reply -> reply.messages().stream());
   }
 
   /** Returns the statuses of the coordinators that answer in time. */

@@ -1,7 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogSnapshot;
@@ -186,17 +185,22 @@ class ReleasePlanTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"180, 0, 0", "180, 40, 1", "120, 400, 0"})
-  void spaceOfARewriteCountsAsFreeUnlessTheDiskIsNearlyFull(
-      long freeBytes, long rewriteBytes, int expectedTableCount) {
+  @CsvSource({"180, 0, 0", "180, 40, 1", "120, 400, 1", "120, 70, 0"})
+  void spaceOfARewriteCountsAsFree(long freeBytes, long rewriteBytes, int expectedTableCount) {
     releaseForSpace(new TableSpace(freeBytes, 1000, 0, true, rewriteBytes));
     assertThat(listDroppedIds()).hasSize(expectedTableCount);
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 160, 1", "false, 160, 0", "true, 120, 0"})
-  void outputOfARunningMergeCountsAsFreeUnlessTheDiskIsNearlyFull(
-      boolean isMerge, long freeBytes, int expectedTableCount) {
+  @CsvSource({
+    "true, 160, 1, false",
+    "false, 160, 0, false",
+    "true, 120, 1, true",
+    "false, 120, 0, false",
+    "true, 0, 0, false"
+  })
+  void runningMergeIsAbortedOnlyIfThatPreventsARelease(
+      boolean isMerge, long freeBytes, int expectedTableCount, boolean isAborted) {
     lastLoadId = CatalogHistory.MIN_ID_OFFSET;
     dropTableOf(OTHER_OWNER_ID, 10, 1);
     commitChanges(new Change.CreateTable(11, "merged", LAYOUT));
@@ -208,6 +212,7 @@ class ReleasePlanTest {
     releaseForSpace(new TableSpace(freeBytes, 1000, 0, true), lastLoadId, runningId);
 
     assertThat(listDroppedIds()).hasSize(expectedTableCount);
+    assertThat(state.runningLoads().isEmpty()).isEqualTo(isAborted);
   }
 
   @Test
@@ -222,21 +227,31 @@ class ReleasePlanTest {
   void splitLeavesTheSpaceThatSparesRetainedRows() {
     lastLoadId = CatalogHistory.MIN_ID_OFFSET;
     dropTableOf(OTHER_OWNER_ID, 10, 1);
-    boolean isReserved = tryReserveMerge(MergeSpace.REQUIRED_FRACTION);
-    assertThatCode(() -> assertThat(isReserved).isFalse())
-        .as("expected failure of bug 2790")
-        .isInstanceOf(AssertionError.class);
+    assertThat(tryReserveMerge(MergeSpace.REQUIRED_FRACTION)).isFalse();
+  }
+
+  @Test
+  void retainedRowsOfAnotherWorkerDoNotDelayASplit() {
+    lastLoadId = CatalogHistory.MIN_ID_OFFSET;
+    dropTableOf(OTHER_OWNER_ID, 10, 1);
+    assertThat(tryReserveMerge(MergeSpace.REQUIRED_FRACTION, List.of())).isTrue();
+  }
+
+  private boolean tryReserveMerge(double fraction) {
+    return tryReserveMerge(
+        fraction,
+        state.retention().streamStoredLoads().map(load -> describeLoad(load.loadId())).toList());
   }
 
   /** The merge takes 10% of a worker that has 22% free. */
-  private boolean tryReserveMerge(double fraction) {
+  private boolean tryReserveMerge(double fraction, List<LoadInventory> loads) {
     long bytes = 100 << 20;
     commitChanges(createLoad(1));
     StoredLoad source =
         new StoredLoad(lastLoadId, 10, BucketSet.of(IntStream.of(0)), MAP.id(), bytes);
     TableSpace space = new TableSpace(bytes * 22 / 10, 10 * bytes, 0, true);
     Inventory inventory =
-        new Inventory(List.of(), List.of(), state.history(), space.freeBytes(), space, 0, Set.of());
+        new Inventory(loads, List.of(), state.history(), space.freeBytes(), space, 0, Set.of());
     return new MergeSpace(Map.of("a", inventory))
         .tryReserve(new CatalogSnapshot(state, () -> {}), List.of(source), fraction);
   }
@@ -249,21 +264,21 @@ class ReleasePlanTest {
 
   private void releaseForSpace(TableSpace space, long... loadIds) {
     List<LoadInventory> loads =
-        LongStream.of(loadIds)
-            .mapToObj(
-                loadId ->
-                    new LoadInventory(
-                        loadId,
-                        BucketSet.of(IntStream.of(0)),
-                        BucketSet.of(IntStream.empty()),
-                        false,
-                        false,
-                        100,
-                        List.of()))
-            .toList();
+        LongStream.of(loadIds).mapToObj(ReleasePlanTest::describeLoad).toList();
     Inventory inventory = new Inventory(loads, List.of(), state.history(), 0, space, 0, Set.of());
 
     commitPlan(createPlan(Map.of("a", inventory)));
+  }
+
+  private static LoadInventory describeLoad(long loadId) {
+    return new LoadInventory(
+        loadId,
+        BucketSet.of(IntStream.of(0)),
+        BucketSet.of(IntStream.empty()),
+        false,
+        false,
+        100,
+        List.of());
   }
 
   private void releaseHistory(long memoryBytes) {
