@@ -7,7 +7,7 @@
 **Cause.** The thread that published also decided that the export was committed.
 
 **Fix.** The statement's thread decides, after the last step. Otherwise the cleanup waits for the running requests, and deletes everything
-under the marker.
+under the marker. [Bug 2442](bug-2442-export-deletes-other-export.md) moved the decision to the publication of `_SUCCESS`.
 
 **Test.** `S3FaultTest.exportThatIsCanceledWhileItPublishesLeavesNoFile`.
 

@@ -2,6 +2,7 @@ package dev.trivet.session;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.export.ExportCommitter;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
@@ -262,7 +263,7 @@ public final class Session implements AutoCloseable {
    */
   public TrivetException explainDisconnect(TrivetException fatal) {
     if (state.activity().hasJustExported() && fatal.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
-      return createLateExportError(fatal);
+      return ExportCommitter.createLateError(fatal);
     }
     return hasCommittedInRequest && fatal.getSqlState() == SqlState.ADMIN_SHUTDOWN
         ? new TrivetException(
@@ -319,13 +320,6 @@ public final class Session implements AutoCloseable {
   }
 
   /** Any other SQLSTATE would tell the client that the export has deleted its files. */
-  private static TrivetException createLateExportError(TrivetException cause) {
-    return new TrivetException(
-        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-        cause.getMessage() + ", after the export had completed: its files and _SUCCESS remain",
-        cause);
-  }
-
   private void runCancellable(Runnable action) {
     long startNanos = System.nanoTime();
     beganWithAccess = hasAccess();
@@ -335,7 +329,7 @@ public final class Session implements AutoCloseable {
       if (state.activity().hasJustExported()
           && (error.getSqlState() == SqlState.QUERY_CANCELED
               || error.getSqlState() == SqlState.ADMIN_SHUTDOWN)) {
-        throw createLateExportError(error);
+        throw ExportCommitter.createLateError(error);
       }
       if (error.getSqlState() == SqlState.QUERY_CANCELED) {
         // A revocation cancels the statement, and its error names the cause.

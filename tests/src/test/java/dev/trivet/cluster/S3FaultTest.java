@@ -6,7 +6,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Futures;
 import dev.trivet.io.external.ObjectStore;
 import dev.trivet.io.external.StoreLocation;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -124,19 +123,53 @@ class S3FaultTest extends ExportFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"POST, part-", "PUT, _SUCCESS", "POST, _SUCCESS", "DELETE, _INCOMPLETE"})
+  @CsvSource({"POST, part-", "PUT, _SUCCESS"})
   void exportThatIsCanceledWhileItPublishesLeavesNoFile(String method, String name)
       throws SQLException {
     startCluster(InProcessOptions.ofWorkers(1));
-    CountDownLatch resumption =
-        cancelAtRequest(
+    cancelExport(method, name, "57014");
+    InProcessCluster.waitUntil("the prefix is empty", () -> server.getObjects().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"POST, _SUCCESS", "DELETE, _INCOMPLETE"})
+  void exportThatIsCanceledAfterItsCommitPointIsComplete(String method, String name)
+      throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    cancelExport(method, name, "08007");
+    InProcessCluster.waitUntil(
+        "the marker is deleted",
+        () -> server.getObjects().keySet().stream().noneMatch(key -> key.contains("_INCOMPLETE")));
+    assertComplete(location, "1|1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusedSuccessFileLeavesAllFilesOrNone(boolean takesEffect) throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    server.setInterceptor(
+        request ->
+            request.isCompletion()
+                && request.key().endsWith("_SUCCESS")
+                && (!takesEffect || server.completeUpload(request))
+                && request.sendError(403, "AccessDenied"));
+    getClient().assertError(createCall(location, "SELECT 1"), takesEffect ? "08007" : "58030");
+    if (takesEffect) {
+      assertComplete(location, "1|1");
+    } else {
+      assertThat(server.getObjects()).isEmpty();
+    }
+  }
+
+  private void cancelExport(String method, String name, String sqlState) throws SQLException {
+    cancelAtRequest(
             createCall(location, "SELECT 1"),
+            sqlState,
             request ->
                 request.hasMethod(method)
                     && request.key().contains(name)
-                    && !request.query().containsKey("uploads"));
-    resumption.countDown();
-    InProcessCluster.waitUntil("the prefix is empty", () -> server.getObjects().isEmpty());
+                    && !request.query().containsKey("uploads"))
+        .countDown();
   }
 
   @ParameterizedTest
@@ -156,6 +189,7 @@ class S3FaultTest extends ExportFixture {
       var _ =
           cancelAtRequest(
               createBackupCall(procedure, location).replace("_id=key", "_id=" + accessKey),
+              "57014",
               request ->
                   request.hasMethod(method)
                       && request.key().contains("/data/")
@@ -224,22 +258,21 @@ class S3FaultTest extends ExportFixture {
 
   @Test
   void delayedDeletionLeavesTheDataOfAnotherExport() throws Exception {
-    String counts = exportDuringDelayedDeletion("part-", "_SUCCESS");
+    String counts = exportDuringDelayedDeletion("part-", "_SUCCESS", "58030");
     assertComplete(location, counts);
   }
 
+  /** Bug 2442. The delayed request is the cleanup's first deletion of any file. */
   @Test
   void delayedDeletionLeavesTheSuccessFileOfAnotherExport() throws Exception {
-    String _ = exportDuringDelayedDeletion("_SUCCESS", "_INCOMPLETE");
-    ExpectedFailure.assertBugShows(
-        2442, "_SUCCESS", () -> assertThat(server.getObjects()).containsKey(" a/_SUCCESS"));
+    assertComplete(location, exportDuringDelayedDeletion("", "_INCOMPLETE", "08007"));
   }
 
   /**
    * Fails an export at its first change of {@code deniedName} after the claim. Its deletion of
    * {@code delayedName} takes effect after another export, whose counts this returns.
    */
-  private String exportDuringDelayedDeletion(String delayedName, String deniedName)
+  private String exportDuringDelayedDeletion(String delayedName, String deniedName, String sqlState)
       throws SQLException, InterruptedException {
     startCluster(InProcessOptions.ofWorkers(1));
     CountDownLatch isDelayed = new CountDownLatch(1);
@@ -261,7 +294,7 @@ class S3FaultTest extends ExportFixture {
           }
           return false;
         });
-    FutureTask<Boolean> first = createFailingExport("58030");
+    FutureTask<Boolean> first = createFailingExport(sqlState);
     Thread.startVirtualThread(first);
     isDelayed.await();
     server.getObjects().clear();
@@ -322,8 +355,8 @@ class S3FaultTest extends ExportFixture {
   }
 
   /** Cancels {@code sql} once a request stalls. Such requests stall until the latch opens. */
-  private CountDownLatch cancelAtRequest(String sql, Predicate<FakeS3Server.Request> isStalled)
-      throws SQLException {
+  private CountDownLatch cancelAtRequest(
+      String sql, String sqlState, Predicate<FakeS3Server.Request> isStalled) throws SQLException {
     CountDownLatch resumption = new CountDownLatch(1);
     try (Statement statement = getClient().connection().createStatement()) {
       FutureTask<Boolean> cancellation =
@@ -340,7 +373,7 @@ class S3FaultTest extends ExportFixture {
             }
             return false;
           });
-      SqlClient.assertFailure(() -> statement.execute(sql), "57014");
+      SqlClient.assertFailure(() -> statement.execute(sql), sqlState);
       Futures.await(cancellation);
     }
     return resumption;

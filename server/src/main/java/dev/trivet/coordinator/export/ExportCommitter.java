@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
  * deleted only while this export's marker is there. A request can still take effect after another
  * export has claimed the destination. It then publishes nothing, because the claim discards all
  * uploads, and it deletes no rows, because the data files of two exports have different names.
+ * Nothing deletes {@code _SUCCESS}, whose name is fixed, so its publication is the commit point.
  *
  * <p>The steps run in order on one platform thread. A cancellation returns at once, and the cleanup
  * follows the step that it interrupted.
@@ -42,6 +45,13 @@ public final class ExportCommitter implements AutoCloseable {
   private static final int CONNECTION_COUNT = 16;
   private static final Duration CLEANUP_TIMEOUT = Duration.ofMinutes(1);
 
+  private enum State {
+    OPEN,
+    /** {@code _SUCCESS} may be stored, so no data file may be deleted. */
+    COMMITTING,
+    ABORTED
+  }
+
   private final StoreLocation location;
   private final ObjectStore store;
   private final String markerName = ExportTarget.MARKER_PREFIX + UUID.randomUUID();
@@ -49,13 +59,11 @@ public final class ExportCommitter implements AutoCloseable {
       markerName.substring(ExportTarget.MARKER_PREFIX.length()).getBytes(StandardCharsets.UTF_8);
   private final ExecutorService thread = PlatformThreads.createExecutor("export-commit", 1);
 
-  private volatile boolean isCommitted;
-  private volatile boolean isClosed;
+  private final AtomicReference<State> state = new AtomicReference<>(State.OPEN);
 
   // Only the steps use these.
   private boolean hasMarker;
   private boolean isClaimed;
-  private boolean mayHaveSuccess;
   private List<Receipt> publishedFiles = List.of();
 
   /** Performs no I/O. */
@@ -81,14 +89,50 @@ public final class ExportCommitter implements AutoCloseable {
     return markerName;
   }
 
-  public void commitFiles(ExportedFiles files) {
+  /**
+   * Runs {@code onCommit} if the export has passed its commit point, even if this then throws. A
+   * failure of the store after that point gives 08007.
+   */
+  public void commitFiles(ExportedFiles files, Runnable onCommit) {
+    try {
+      publishFiles(files);
+    } catch (TrivetException error) {
+      // The session translates a cancellation, and without the marker no file is known to remain.
+      if (!abortIfOpen()
+          && !Set.of(SqlState.QUERY_CANCELED, SqlState.UNDEFINED_FILE)
+              .contains(error.getSqlState())) {
+        throw createLateError(error);
+      }
+      throw error;
+    } finally {
+      if (!abortIfOpen()) {
+        onCommit.run();
+      }
+    }
+  }
+
+  /** Returns the error of a statement that {@code cause} has ended after the commit point. */
+  public static TrivetException createLateError(TrivetException cause) {
+    return new TrivetException(
+        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+        cause.getMessage()
+            + ", after the export had published its files: they remain, and are complete if _SUCCESS is there",
+        cause);
+  }
+
+  /** Returns whether the export is aborted, so that it will never publish {@code _SUCCESS}. */
+  private boolean abortIfOpen() {
+    return state.compareAndExchange(State.OPEN, State.ABORTED) != State.COMMITTING;
+  }
+
+  private void publishFiles(ExportedFiles files) {
     runStep(
         () -> {
           publishedFiles = files.receipts();
           runForAll(
               publishedFiles,
               file -> {
-                if (!isClosed) {
+                if (state.get() == State.OPEN) {
                   requireMarker();
                   store.publishUpload(file);
                 }
@@ -102,14 +146,12 @@ public final class ExportCommitter implements AutoCloseable {
           requireMarker();
           deleteMarker();
         });
-    // Only the statement's thread knows whether its client gets an error.
-    isCommitted = true;
   }
 
   /** Unless the files are committed, leaves the destination empty. */
   @Override
   public void close() {
-    isClosed = true;
+    boolean _ = abortIfOpen();
     CompletableFuture<Void> cleanup =
         CompletableFuture.runAsync(this::deleteRemnants, thread)
             .exceptionally(
@@ -136,11 +178,17 @@ public final class ExportCommitter implements AutoCloseable {
       upload.appendBytes(ByteBuffer.wrap(exportId));
       Receipt receipt = upload.finishUpload();
       requireMarker();
-      mayHaveSuccess = true;
-      store.publishUpload(receipt);
+      // The cleanup of an aborted export discards the upload.
+      if (state.compareAndSet(State.OPEN, State.COMMITTING)) {
+        store.publishUpload(receipt);
+      }
     } catch (TrivetException error) {
       try {
         upload.abortUpload();
+        // After the abort, no delayed request can publish the upload.
+        if (!isOwnSuccessStored()) {
+          state.set(State.ABORTED);
+        }
       } catch (TrivetException abortError) {
         error.addSuppressed(abortError);
       }
@@ -165,16 +213,13 @@ public final class ExportCommitter implements AutoCloseable {
   }
 
   private void deleteRemnants() {
-    if (isClaimed && !isCommitted) {
-      // The cancellation may have arrived during the marker's deletion.
-      if (!isMarkerStored() && isOwnSuccessStored()) {
-        writeMarker();
+    if (state.get() == State.COMMITTING) {
+      if (hasMarker && !isOwnSuccessStored()) {
+        return;
       }
+    } else if (isClaimed) {
       requireMarker();
       discardUploads();
-      if (mayHaveSuccess) {
-        deleteOwnObject(SUCCESS_NAME);
-      }
       runForAll(publishedFiles, file -> deleteOwnObject(file.name()));
     }
     deleteMarker();
@@ -199,7 +244,7 @@ public final class ExportCommitter implements AutoCloseable {
   }
 
   private boolean isOwnSuccessStored() {
-    return store.findSize(SUCCESS_NAME).isPresent()
+    return store.findSize(SUCCESS_NAME).orElse(0L) == exportId.length
         && Arrays.equals(store.readRange(SUCCESS_NAME, 0, exportId.length), exportId);
   }
 

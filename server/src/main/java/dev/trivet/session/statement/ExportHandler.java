@@ -64,8 +64,7 @@ record ExportHandler(Statement.Call call) implements StatementHandler {
                 .findWorkerFiles()
                 .orElseGet(() -> uploadResult(result, target, context.getSession().memory()));
       }
-      committer.commitFiles(files);
-      context.getSession().activity().setJustExported(true);
+      committer.commitFiles(files, () -> context.getSession().activity().setJustExported(true));
     }
     record.setRowCount(files.rowCount());
     return Result.ofStrings(
