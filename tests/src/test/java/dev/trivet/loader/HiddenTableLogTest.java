@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files of a table whose log the loader cannot see. */
 class HiddenTableLogTest extends LoadTestBase {
@@ -63,6 +65,28 @@ class HiddenTableLogTest extends LoadTestBase {
       assertThatThrownBy(() -> createDownload(server).addArgument("s3://bucket/table/day=1/"))
           .hasMessageContainingAll("table/_delta_log is denied", "--ignore-table-log");
       createDownload(server).addArgument("s3://bucket/table/day=2/");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_delta_log/00000000000000000000.json",
+        "_delta_log/_last_checkpoint",
+        "metadata/version-hint.text",
+        ".hoodie/hoodie.properties"
+      })
+  void refusesAdoptedFileIfItsLogCanBeReadButNotListed(String logName) throws IOException {
+    try (FakeS3Server server = new FakeS3Server()) {
+      server.getObjects().put("table/day=1/a.parquet", new byte[1]);
+      server.setInterceptor(
+          request ->
+              !request.query().getOrDefault("prefix", "table/day=").startsWith("table/day=")
+                  && request.sendError(403, "AccessDenied"));
+      createDownload(server).addArgument("s3://bucket/table/day=1/");
+      server.getObjects().put("table/" + logName, new byte[1]);
+      assertThatThrownBy(() -> createDownload(server).addArgument("s3://bucket/table/day=1/"))
+          .hasMessageContainingAll("may be superseded", "--ignore-table-log");
     }
   }
 

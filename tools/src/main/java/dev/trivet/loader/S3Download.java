@@ -85,7 +85,7 @@ final class S3Download {
                                 ? findNames(listed, bucket.relativize(path) + "/")
                                 : ancestorListings
                                     .computeIfAbsent(
-                                        path, _ -> listNames(reader, bucket.relativize(path) + "/"))
+                                        path, _ -> listLogNames(reader, bucket.relativize(path)))
                                     .orElse(List.of()))
                     .filter(names -> !names.isEmpty()));
     for (S3Object object : objects) {
@@ -188,6 +188,29 @@ final class S3Download {
         .takeWhile(key -> key.startsWith(prefix))
         .map(key -> key.substring(prefix.length()))
         .toList();
+  }
+
+  /** A policy that limits listings to a prefix may still allow reads of the whole bucket. */
+  private static Optional<List<String>> listLogNames(S3Reader reader, Path logDirectory) {
+    return listNames(reader, logDirectory + "/")
+        .or(
+            () ->
+                TableLogGuard.listFixedLogNames(logDirectory).stream()
+                    .filter(name -> isReadable(reader, logDirectory + "/" + name))
+                    .findFirst()
+                    .map(List::of));
+  }
+
+  /** Without the right to list, S3 answers 403 for an absent key too. */
+  private static boolean isReadable(S3Reader reader, String key) {
+    try {
+      return reader.findObject(key).isPresent();
+    } catch (TrivetException error) {
+      if (S3Reader.isAccessDenied(error)) {
+        return false;
+      }
+      throw error;
+    }
   }
 
   /** Returns nothing if the listing is denied: a policy may allow only the argument's prefix. */

@@ -19,14 +19,19 @@ import org.jspecify.annotations.Nullable;
 final class TableLogGuard {
   private static final List<TableFormat> FORMATS =
       List.of(
-          new TableFormat("Delta Lake", "_delta_log", null),
-          new TableFormat("Hudi", ".hoodie", null),
-          new TableFormat("Spark streaming", "_spark_metadata", null),
-          new TableFormat("Paimon", "manifest", "manifest-list-.*"),
+          new TableFormat(
+              "Delta Lake",
+              "_delta_log",
+              null,
+              List.of("00000000000000000000.json", "_last_checkpoint")),
+          new TableFormat("Hudi", ".hoodie", null, List.of("hoodie.properties")),
+          new TableFormat("Spark streaming", "_spark_metadata", null, List.of()),
+          new TableFormat("Paimon", "manifest", "manifest-list-.*", List.of()),
           new TableFormat(
               "Iceberg",
               "metadata",
-              "(v\\d+|\\d+-[-\\p{XDigit}]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?"));
+              "(v\\d+|\\d+-[-\\p{XDigit}]{36})(\\.gz)?\\.metadata\\.json(\\.gz)?",
+              List.of("version-hint.text", "v1.metadata.json")));
 
   private static final String REMEDY =
       "export the table, or list its current files and use --ignore-table-log";
@@ -37,11 +42,17 @@ final class TableLogGuard {
 
   private static final Pattern ICEBERG_FILE_NAME = Pattern.compile("\\d{5}-\\d+-" + UUID);
 
-  /** A format whose {@code logDirectory} has a common name needs a file of {@code logFileRegex}. */
-  private record TableFormat(String name, String logDirectory, @Nullable String logFileRegex) {
+  /**
+   * A format whose {@code logDirectory} has a common name needs a file of {@code logFileRegex}, or
+   * one of {@code fixedLogNames}.
+   */
+  private record TableFormat(
+      String name, String logDirectory, @Nullable String logFileRegex, List<String> fixedLogNames) {
     boolean isLog(List<String> fileNames) {
       String regex = logFileRegex;
-      return regex == null || fileNames.stream().anyMatch(file -> file.matches(regex));
+      return regex == null
+          || fileNames.stream()
+              .anyMatch(file -> file.matches(regex) || fixedLogNames.contains(file));
     }
   }
 
@@ -87,6 +98,14 @@ final class TableLogGuard {
     return Stream.iterate(
             file.toAbsolutePath().normalize().getParent(), Objects::nonNull, Path::getParent)
         .flatMap(root -> FORMATS.stream().map(format -> root.resolve(format.logDirectory)));
+  }
+
+  /** Returns the names that are the same in all logs of the format of {@code logDirectory}. */
+  static List<String> listFixedLogNames(Path logDirectory) {
+    return FORMATS.stream()
+        .filter(format -> logDirectory.endsWith(format.logDirectory))
+        .flatMap(format -> format.fixedLogNames.stream())
+        .toList();
   }
 
   /** Throws if {@code file} may be that of a table whose log is {@code deniedDirectory}. */
