@@ -11,7 +11,6 @@ import dev.trivet.copy.TextRecord;
 import dev.trivet.expression.text.TextFormat;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.time.ZoneOffset;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
 /**
@@ -20,42 +19,37 @@ import java.util.function.UnaryOperator;
  *
  * @param inferredTypes whether the loader may have chosen the types, in this load or an earlier one
  * @param commaLocale whether the file's dialect suggests that a point may group digits
- * @param fileHasDecimalPoint whether the file has a point that cannot group digits, as in 19.99
+ * @param fileKey identifies the file in {@code guard}
  */
 record FieldParsers(
     FileOptions options,
     boolean inferredTypes,
     boolean commaLocale,
     DecimalPointGuard guard,
-    AtomicBoolean fileHasDecimalPoint) {
+    Object fileKey) {
   static FieldParsers forLoad(LoadRequest request) {
     return new FieldParsers(
-        request.options(),
-        request.createTable(),
-        false,
-        new DecimalPointGuard(),
-        new AtomicBoolean());
+        request.options(), request.createTable(), false, new DecimalPointGuard(), new Object());
   }
 
   FieldParsers forFile() {
-    return new FieldParsers(options, inferredTypes, commaLocale, guard, new AtomicBoolean());
+    return new FieldParsers(options, inferredTypes, commaLocale, guard, new Object());
   }
 
   /** Semicolons separate the fields in locales whose numbers have decimal commas. */
   FieldParsers forDelimiter(char delimiter) {
-    return new FieldParsers(options, inferredTypes, delimiter == ';', guard, fileHasDecimalPoint);
+    return new FieldParsers(options, inferredTypes, delimiter == ';', guard, fileKey);
   }
 
   /** Has its own guard, which nothing checks, because an export never groups digits. */
   FieldParsers forExport() {
-    return new FieldParsers(
-        options, inferredTypes, false, new DecimalPointGuard(), new AtomicBoolean());
+    return new FieldParsers(options, inferredTypes, false, new DecimalPointGuard(), new Object());
   }
 
   /** Has its own guard, because a column that is tried as a number may turn out to be text. */
   FieldParsers forInference() {
     return new FieldParsers(
-        options.withoutRounding(), true, commaLocale, new DecimalPointGuard(), new AtomicBoolean());
+        options.withoutRounding(), true, commaLocale, new DecimalPointGuard(), new Object());
   }
 
   FieldParser create(ColumnLayout column) {
