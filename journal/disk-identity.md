@@ -37,7 +37,7 @@ Both cases need a mount point that `/etc/fstab` does not name.
 | The first start after an upgrade lacks a disk, an earlier release has also started below that mount point, the worker [lacks no section](bugs/bug-1410-upgrade-accepts-a-mount-point-with-old-parts.md), and no running coordinator has a mount record of 4b242d6e for it | The disk has no section that the catalog needs, and no node remembers it. Every file equals that of a healthy worker on the parent file system, which must upgrade without `format`. 4b242d6e accepted the directory too. |
 
 The worker refuses a disk with data that is mounted later, and names both file systems; an empty one catches up from the
-replicas. The hidden files are intact, and `trivet format --keep-data` makes them usable after an unmount.
+replicas, or [from the hidden files](bugs/bug-1410-upgrade-accepts-a-mount-point-with-old-parts.md). The hidden files are intact, and `trivet format --keep-data` makes them usable after an unmount.
 
 ## Two copies "at once with any disk"
 

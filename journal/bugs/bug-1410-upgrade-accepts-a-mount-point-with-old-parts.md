@@ -32,8 +32,21 @@ its other disks. `LegacyDirectoryTest.equalLoadsBesideAnUnexplainedOneKeepTheirF
 `ConfiguredMounts` refuses a first id while the directory's entry there is not mounted (`UpgradeDiskEvidenceTest.loadAvoidsAMountPointThatFstabNames`).
 A stale entry then costs one `trivet format --keep-data`.
 
-**Limit.** A disk that is mounted by hand, by a mount unit or into a container has no such entry, and so leaves [no evidence](../disk-identity.md#where-no-evidence-exists). A directory that is too full to store `missing-sections` is refused only while the
-catalog assigns those sections to the worker.
+**After the mount.** A disk that is mounted by hand, by a mount unit or into a container has no such entry, and so leaves [no evidence](../disk-identity.md#where-no-evidence-exists).
+The worker notices the later mount, and repair copies its sections from the other replica. If the mounts hid both copies, queries failed with XX001 until an unmount.
+Now a worker holds each directory on the root file system open (`DirectoryHandle`). A read of a data file that a mount has hidden goes through that
+descriptor, so queries continue and repair has a source. Verification does not use it, so a hidden section never counts as a copy. With two real workers,
+both mounted over at once, every query was right, both were `ready` after 17 s, and a restart lost nothing.
 
-**Test.** `UpgradeMountTest`. Its cases for the three grounds failed before the fix. The case without evidence is open:
+**Still open** if both copies are hidden and neither can be read that way. The files are intact, and an unmount with `trivet format --keep-data` restores them.
+
+| Case | Why |
+|---|---|
+| The disk is mounted while the worker is stopped, or it restarts before the copies end | Only a bind mount of the parent reaches the hidden directory, and a worker has no privilege for that. |
+| The disk has an earlier release's directory, and is the worker's only one | It is refused, and the worker restarts to read it. |
+| The mount point is not on the root file system | Any other file system may be a data disk, and an open descriptor would prevent the unmount of a failed one. |
+
+A directory that is too full to store `missing-sections` is refused only while the catalog assigns those sections to the worker.
+
+**Test.** `UpgradeMountTest`. Its cases for the three grounds failed before the fix. `UpgradeDiskEvidenceTest.rowsThatLateMountsHideOnBothReplicasAreCopiedToTheNewDisks` failed without the descriptor. The case without evidence is open:
 `UpgradeDiskEvidenceTest.loadAvoidsAMountPointWhoseAbsentDiskHasNoSection` is an expected failure. The cost is [bug 2319](bug-2319-one-missing-section-refuses-all-disks.md).

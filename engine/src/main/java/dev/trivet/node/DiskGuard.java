@@ -3,6 +3,7 @@ package dev.trivet.node;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.io.disk.DirectoryHandle;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.DiskMessages.DiskStatus;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -70,6 +72,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
    */
   private final Map<Long, Disk> acceptedDisksById = new HashMap<>();
 
+  private final Map<Disk, DirectoryHandle> rootHandles = new ConcurrentHashMap<>();
   private final AtomicBoolean isCheckDue = new AtomicBoolean(true);
   private final AtomicBoolean isDeclarationRequired = new AtomicBoolean();
   private volatile Verdicts verdicts = new Verdicts(Map.of(), Map.of());
@@ -151,6 +154,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
   @Override
   public void close() {
     checks.close();
+    rootHandles.values().forEach(DirectoryHandle::close);
   }
 
   /**
@@ -267,9 +271,13 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     }
     CatalogReply reply = fetchKnownDisks(/* includesSections= */ false);
     KnownDisks known = reply.known.omitFutureConfirmations(nowMillis);
-    checkFirstIds(states, known, next.refusals);
+    NewDirectories newDirectories = new NewDirectories(states, known);
+    checkFirstIds(states, newDirectories, known, next.refusals);
+    newDirectories.storeRefusals(next.refusals.keySet());
     states.keySet().removeIf(disk -> next.refusals.containsKey(disk.getRoot()));
-    states.forEach((disk, state) -> addVerdict(disk, state, known, nowMillis, next));
+    states.forEach(
+        (disk, state) ->
+            addVerdict(disk, state, newDirectories.getKnownDisks(disk), nowMillis, next));
     List<DiskRecord> records = listRecords(next, keepDisplacedIds(states, next, known));
     if (known.isInitialized() && !records.equals(reply.known.records())) {
       putRecords(reply, records);
@@ -307,8 +315,11 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
 
   /** Adds the directories that fail a {@link FirstIdCheck} to {@code refusals}. */
   private void checkFirstIds(
-      Map<Disk, DirectoryState> states, KnownDisks known, Map<Path, String> refusals) {
-    if (states.values().stream().noneMatch(state -> state.needsFirstId(known))) {
+      Map<Disk, DirectoryState> states,
+      NewDirectories newDirectories,
+      KnownDisks known,
+      Map<Path, String> refusals) {
+    if (states.keySet().stream().noneMatch(newDirectories::needsFirstId)) {
       return;
     }
     FirstIdCheck check =
@@ -320,7 +331,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
         ". Mount all of the worker's disks, or declare the directory with \"trivet format --keep-data\"";
     states.forEach(
         (disk, state) -> {
-          if (state.needsFirstId(known)) {
+          if (newDirectories.needsFirstId(disk)) {
             check
                 .findRefusal(disk, state, hasWritableDisk)
                 .map(cause -> formatRefusal(disk, "it has no disk id, and " + cause + remedy))
@@ -413,6 +424,7 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
       LOG.warn("could not store the disk's id and owner: {}", e.getMessage());
     }
     acceptedDisksById.put(diskId, disk);
+    openRootHandle(disk, observed.fileSystemId());
     long confirmedMillis =
         Optional.ofNullable(verdicts.accepted.get(disk.getRoot()))
             .filter(_ -> !unconfirmedDisks.contains(disk))
@@ -421,6 +433,24 @@ public final class DiskGuard implements DiskCheck, AutoCloseable {
     next.accepted.put(
         disk.getRoot(),
         new DiskRecord(observed.directory(), diskId, observed.fileSystemId(), confirmedMillis));
+  }
+
+  /**
+   * A directory on the root file system may be the mount point of an absent disk. If the mounts
+   * hide both copies of a section, repair reads them through this handle. Any other file system
+   * gets none, because the operator must be able to unmount it.
+   */
+  private void openRootHandle(Disk disk, String fileSystemId) {
+    if (FileSystemId.hasMountPoint(fileSystemId, "/")) {
+      DirectoryHandle.openRoot(
+              disk, () -> !fileSystemId.equals(readFileSystemId.apply(disk.getRoot())))
+          .ifPresent(
+              handle -> {
+                disk.setRootHandle(handle);
+                Optional.ofNullable(rootHandles.put(disk, handle))
+                    .ifPresent(DirectoryHandle::close);
+              });
+    }
   }
 
   /**

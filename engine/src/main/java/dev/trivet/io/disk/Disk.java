@@ -74,6 +74,7 @@ public final class Disk {
   private final InjectedFaults faults = new InjectedFaults();
   private final List<Runnable> rootChecks = new CopyOnWriteArrayList<>();
   private volatile LongFunction<Runnable> spaceGuard = _ -> () -> {};
+  private volatile Optional<DirectoryHandle> rootHandle = Optional.empty();
 
   /** Opens or creates an unthrottled disk. */
   public Disk(Path root) {
@@ -142,17 +143,43 @@ public final class Disk {
     return runOperation(
         "create",
         name,
-        () -> new DiskFile(this, name, unsyncedWrites.onCreate(resolve(name)), isUncached));
+        () ->
+            new DiskFile(
+                this, name, resolve(name), unsyncedWrites.onCreate(resolve(name)), isUncached));
   }
 
   /** Opens an existing file for reading. */
   public DiskFile open(String name) {
-    return runOperation("open", name, () -> new DiskFile(this, name, null, false));
+    return runOperation("open", name, () -> new DiskFile(this, name, resolve(name), null, false));
+  }
+
+  /**
+   * Like {@link #open}, but also finds a file that a mount has hidden since {@link #setRootHandle}.
+   * A restart loses such a file, so its name must be unique, and it must not count as a copy.
+   */
+  public DiskFile openIncludingHidden(String name) {
+    return runOperation(
+        "open",
+        name,
+        () -> {
+          try {
+            return new DiskFile(this, name, resolve(name), null, false);
+          } catch (NoSuchFileException e) {
+            Path path =
+                rootHandle.flatMap(handle -> handle.findHiddenPath(name)).orElseThrow(() -> e);
+            return new DiskFile(this, name, path, null, false);
+          }
+        });
+  }
+
+  /** Sets the directory that {@link #openIncludingHidden} searches. The caller closes it. */
+  public void setRootHandle(DirectoryHandle handle) {
+    rootHandle = Optional.of(handle);
   }
 
   /** Like {@link #open}, but reads bypass the page cache if the file system allows that. */
   public DiskFile openUncached(String name) {
-    return runOperation("open", name, () -> new DiskFile(this, name, null, true));
+    return runOperation("open", name, () -> new DiskFile(this, name, resolve(name), null, true));
   }
 
   public boolean exists(String name) {

@@ -58,7 +58,11 @@ public final class DiskFile implements AutoCloseable {
 
   /** Creates a file if {@code writeState} is given, and otherwise opens one for reading. */
   DiskFile(
-      Disk disk, String name, UnsyncedWrites.@Nullable FileState writeState, boolean isUncached)
+      Disk disk,
+      String name,
+      Path path,
+      UnsyncedWrites.@Nullable FileState writeState,
+      boolean isUncached)
       throws IOException {
     this.disk = disk;
     this.name = name;
@@ -68,7 +72,7 @@ public final class DiskFile implements AutoCloseable {
     // The calibration of a throttled disk measures the throttle, which charges for cached bytes
     // too.
     boolean isDirect = isUncached && !(isNew && disk.getThrottle().isActive());
-    channel = openChannel(disk.resolve(name), isNew, isDirect);
+    channel = openChannel(path, isNew, isDirect);
     size = channel.size();
   }
 

@@ -62,11 +62,12 @@ public final class StripedFileReader implements AutoCloseable {
     if (disk == null) {
       throw new TrivetException(SqlState.DATA_CORRUPTED, file.getPartName(part) + " is on no disk");
     }
+    // Verification is uncached, so a section that a mount hides stays suspect until it is copied.
     return openParts.computeIfAbsent(
         new PartKey(file.fileId(), part, isUncached),
         _ ->
             isUncached
                 ? disk.openUncached(file.getPartName(part))
-                : disk.open(file.getPartName(part)));
+                : disk.openIncludingHidden(file.getPartName(part)));
   }
 }
