@@ -111,6 +111,13 @@ final class MoveSpace {
         bytesUntilReleaseByNode.getOrDefault(nodeId, Long.MAX_VALUE) - incomingBytes);
   }
 
+  /** Returns the part of {@link #getSpareBytes} that loads and spills need. */
+  static long computeReservedSpareBytes(Inventory reply) {
+    long capacityBytes =
+        reply.freeBytes() + reply.loads().stream().mapToLong(LoadInventory::storedBytes).sum();
+    return (long) (MergeSpace.REQUIRED_FRACTION * RESERVED_FRACTION * capacityBytes);
+  }
+
   /** Returns whether a substitute copy of {@code bytes} may cause a release of retained data. */
   boolean mayCauseRelease(List<String> nodeIds, long bytes) {
     return nodeIds.stream().anyMatch(id -> bytesUntilReleaseByNode.getOrDefault(id, bytes) < bytes);

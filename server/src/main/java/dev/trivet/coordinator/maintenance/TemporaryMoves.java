@@ -48,9 +48,20 @@ final class TemporaryMoves {
     Map<String, Inventory> members = new TreeMap<>(inventory.replies());
     members.keySet().retainAll(snapshot.getPlacement().getNodeIds());
     snapshot.getPlacement().replacedNodeIds().forEach(members::remove);
-    members.keySet().forEach(nodeId -> spareBytesByNode.put(nodeId, space.getSpareBytes(nodeId)));
-    spareBytesByNode.keySet().removeAll(excludedIds);
+    Map<String, Inventory> substitutes = new TreeMap<>(members);
+    substitutes.keySet().removeAll(excludedIds);
+    substitutes.forEach(
+        (nodeId, reply) ->
+            spareBytesByNode.put(
+                nodeId, space.getSpareBytes(nodeId) - MoveSpace.computeReservedSpareBytes(reply)));
     members.forEach(this::planWorker);
+    // One file at a time may take the space of loads and spills, if no file is freed otherwise.
+    for (Map.Entry<String, Inventory> member : members.entrySet()) {
+      if (replicasBySection.isEmpty()) {
+        substitutes.keySet().forEach(id -> spareBytesByNode.put(id, space.getSpareBytes(id)));
+        planWorker(member.getKey(), member.getValue());
+      }
+    }
   }
 
   /** Returns the workers that store a section for now, in place of those of the placement. */

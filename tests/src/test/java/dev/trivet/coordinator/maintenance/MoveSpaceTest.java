@@ -82,6 +82,9 @@ class MoveSpaceTest {
   private final Map<String, Integer> failedRoundsByNode = new HashMap<>();
   private int roundNumber;
 
+  /** The lowest that any copy has left on its target. */
+  private double minFreeFraction = 1;
+
   /**
    * Whether the repair of a single section may exceed a disk, by which the leader finds that it
    * needs a substitute. Any other such copy fails the test.
@@ -129,6 +132,19 @@ class MoveSpaceTest {
     mergeFiles();
     resizeCluster(workerCount);
     assertMoveIsComplete();
+  }
+
+  /** Bug 3101. */
+  @ParameterizedTest
+  @CsvSource({"6, 0.9, 0.2", "5, 0.8, 0.15"})
+  void temporaryMovesLeaveSpaceForLoadsIfFilesCanTakeTurns(
+      int workerCount, double usedFraction, double expectedFreeFraction) {
+    defersConfirmation = true;
+    storeLoads(1, usedFraction);
+    mergeFiles();
+    resizeCluster(workerCount);
+    assertMoveIsComplete();
+    assertThat(minFreeFraction).isGreaterThan(expectedFreeFraction);
   }
 
   @ParameterizedTest
@@ -549,6 +565,9 @@ class MoveSpaceTest {
       failedRoundsByNode.put(nodeId, roundNumber);
     } else {
       addFiles(nodeId, request.loadId(), copied.stream(), getFreeBytes(nodeId));
+      minFreeFraction =
+          Math.min(
+              minFreeFraction, (double) getFreeBytes(nodeId) / capacityBytesByNode.get(nodeId));
     }
   }
 
