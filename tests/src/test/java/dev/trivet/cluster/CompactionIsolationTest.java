@@ -163,6 +163,51 @@ class CompactionIsolationTest extends LoadFixture {
     assertLoads(IntStream.rangeClosed(0, 8).toArray());
   }
 
+  /** Bug 3060. The first merge waits 10 s for the second update, and fails. */
+  @Test
+  void mergeThatASecondLongUpdateHasAbortedDelaysNoMergeOfLaterLoads() throws SQLException {
+    CompletableFuture<Long> mergeStart = new CompletableFuture<>();
+    CompletableFuture<Void> updateSeal = new CompletableFuture<>();
+    AtomicBoolean isUpdating = new AtomicBoolean();
+    CompletableFuture<Void> laterMerge =
+        updateSeal.thenRunAsync(
+            () -> {
+              InProcessCluster.waitUntil(
+                  "the first merge has ended",
+                  () -> !getState().runningLoads().containsKey(mergeStart.join()));
+              assertThat(getState().getLiveLoads()).hasSize(9);
+              IntStream.rangeClosed(9, 16).forEach(this::commitLoad);
+              waitForLoadCount(10);
+            },
+            Thread::startVirtualThread);
+    cluster
+        .getNode("worker-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof StorageMessages.CompactLoads merge) {
+                mergeStart.complete(merge.loadId());
+                Futures.await(updateSeal);
+              } else if (request instanceof StorageMessages.SealLoad
+                  && isUpdating.getAndSet(false)) {
+                updateSeal.complete(null);
+                Futures.await(laterMerge.handle((_, _) -> true));
+              }
+            });
+    try {
+      client.execute("BEGIN; UPDATE t SET id = id WHERE id = 1");
+      IntStream.rangeClosed(1, 8).forEach(this::commitLoad);
+      Futures.await(mergeStart);
+      isUpdating.set(true);
+      client.execute("UPDATE t SET id = id WHERE id = 20");
+    } finally {
+      updateSeal.complete(null);
+    }
+    Futures.await(laterMerge);
+    client.execute("COMMIT");
+    assertLoads(IntStream.rangeClosed(0, 16).toArray());
+  }
+
   @Test
   void runningMergeKeepsNoFilesOfOtherTables() throws SQLException {
     Set<String> ownSections = listStoredSections();

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +55,9 @@ final class Compactor {
   private final Map<Long, Observation> observations = new HashMap<>();
   private final Map<Long, Long> retryNanosByTable = new HashMap<>();
 
+  /** The tables whose last merge of rows has failed beside a long row change. */
+  private final Set<Long> failedTableIds = new HashSet<>();
+
   /** The sources of merges that lacked space. Other loads of their tables go first. */
   private final Map<Long, Long> retryNanosByLoad = new HashMap<>();
 
@@ -80,6 +84,7 @@ final class Compactor {
     Set<Long> tableIds = snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet());
     observations.keySet().retainAll(tableIds);
     waitsByTable.keySet().retainAll(tableIds);
+    failedTableIds.retainAll(tableIds);
     retryNanosByTable.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
     retryNanosByLoad.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
     TrivetException failure = null;
@@ -184,7 +189,8 @@ final class Compactor {
 
   /**
    * Each new statement of an open transaction defeats a merge, so failed attempts must not take the
-   * time of other tables.
+   * time of other tables. The first failure causes no delay: the next attempt can avoid the loads
+   * of the statement that caused it.
    */
   private void mergeRows(Table table, List<Long> sourceIds, List<Long> unaffectedIds) {
     long startNanos = clock.getNanoTime();
@@ -192,7 +198,9 @@ final class Compactor {
     try {
       isCommitted = merger.mergeRows(table, sourceIds, unaffectedIds);
     } finally {
-      if (!isCommitted && !unaffectedIds.isEmpty()) {
+      if (isCommitted || unaffectedIds.isEmpty()) {
+        failedTableIds.remove(table.id());
+      } else if (!failedTableIds.add(table.id())) {
         delayRetry(table, startNanos);
       }
     }
