@@ -9,13 +9,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,8 @@ final class HistoryJournal implements AutoCloseable {
 
   /** The files of an earlier process, until {@link #recoverEntries} succeeds. */
   private final List<String> leftoverNames = new ArrayList<>();
+
+  private @Nullable List<HistoryEntry> leftoverEntries;
 
   /** The files that may exist. After the construction, only {@code executor} uses it. */
   private final Set<String> writtenNames = new HashSet<>();
@@ -72,16 +76,25 @@ final class HistoryJournal implements AutoCloseable {
 
   /**
    * Returns, once, the entries of earlier processes that {@code findStored} does not return. The
-   * disk cannot tell which are stored, since it may be an old copy. If {@code findStored} throws, a
-   * later call tries again. Only the thread that writes the batches calls it.
+   * disk cannot tell which are stored, since it may be an old copy. If {@code findStored} throws or
+   * has no result yet, a later call tries again. Only the thread that writes the batches calls it.
    */
-  List<HistoryEntry> recoverEntries(UnaryOperator<List<HistoryEntry>> findStored) {
+  List<HistoryEntry> recoverEntries(
+      Function<List<HistoryEntry>, Optional<List<HistoryEntry>>> findStored) {
     if (leftoverNames.isEmpty()) {
       return List.of();
     }
-    List<HistoryEntry> entries = readLeftovers();
-    List<HistoryEntry> stored = findStored.apply(entries);
+    // A lookup that is still running answers for exactly the entries that it was started with.
+    if (leftoverEntries == null) {
+      leftoverEntries = List.copyOf(readLeftovers());
+    }
+    List<HistoryEntry> entries = new ArrayList<>(leftoverEntries);
+    List<HistoryEntry> stored = findStored.apply(leftoverEntries).orElse(null);
+    if (stored == null) {
+      return List.of();
+    }
     leftoverNames.clear();
+    leftoverEntries = null;
     deleteEntries(stored);
     entries.removeAll(Set.copyOf(stored));
     return entries;

@@ -73,6 +73,7 @@ public final class HistoryService implements AutoCloseable {
   @Override
   public void close() {
     task.close();
+    writer.cancelLookup();
     journal.close();
   }
 
@@ -87,7 +88,10 @@ public final class HistoryService implements AutoCloseable {
     CompletableFuture<Void> request = requestedWrite.getAndSet(null);
     if (request == null
         && intervalNumber == getIntervalNumber()
-        && (hasFailed || !(buffer.needsEarlyWrite() || spool.hasResolvedFiles()))) {
+        && (hasFailed
+            || !(buffer.needsEarlyWrite()
+                || spool.hasResolvedFiles()
+                || writer.hasLookupResult()))) {
       return;
     }
     intervalNumber = getIntervalNumber();

@@ -33,9 +33,12 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -48,6 +51,9 @@ final class HistoryWriter {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryWriter.class);
   private static final int MAX_LOOKUP_COUNT = 1000;
 
+  /** How long one batch waits for the recovery, within the time that a reader waits for it. */
+  private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(3);
+
   private static final int LOAD_BUFFER_BYTES = 1 << 20;
   private static final long MIN_FREE_BYTES = 64 << 20;
   private static final Duration INVENTORY_TIMEOUT = Duration.ofSeconds(2);
@@ -59,9 +65,14 @@ final class HistoryWriter {
   private final HistoryBuffer buffer;
   private final HistoryJournal journal;
   private final Function<String, List<String>> readColumn;
+  private final ExecutorService lookupExecutor =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("history-recovery").factory());
 
   /** Set from the start of a commit until its outcome is known. */
   private @Nullable WrittenBatch unresolvedBatch;
+
+  /** The search of the stored history for the journal's entries. */
+  private @Nullable CompletableFuture<List<HistoryEntry>> runningLookup;
 
   HistoryWriter(
       Services services,
@@ -103,9 +114,36 @@ final class HistoryWriter {
     }
   }
 
-  /** After the abort, no batch of an earlier process can still commit. */
-  private List<HistoryEntry> findStoredEntries(List<HistoryEntry> entries) {
-    services.catalog().commitChanges(List.of(new Change.AbortLoads(listRunningBatches())));
+  /**
+   * After the abort, no batch of an earlier process can still commit. The query can wait for
+   * admission or for a worker, so it has its own thread, and a later call takes its result.
+   */
+  private Optional<List<HistoryEntry>> findStoredEntries(List<HistoryEntry> entries) {
+    CompletableFuture<List<HistoryEntry>> lookup = runningLookup;
+    if (lookup == null) {
+      services.catalog().commitChanges(List.of(new Change.AbortLoads(listRunningBatches())));
+      lookup = CompletableFuture.supplyAsync(() -> queryStoredEntries(entries), lookupExecutor);
+      runningLookup = lookup;
+      Futures.awaitQuietly(List.of(lookup), LOOKUP_TIMEOUT);
+    }
+    if (!lookup.isDone()) {
+      return Optional.empty();
+    }
+    runningLookup = null;
+    return Optional.of(Futures.await(lookup));
+  }
+
+  /** Returns whether the next {@link #writeBatch} can finish the journal's recovery. */
+  boolean hasLookupResult() {
+    return runningLookup != null && runningLookup.isDone();
+  }
+
+  /** Any thread may call this. */
+  void cancelLookup() {
+    lookupExecutor.shutdownNow();
+  }
+
+  private List<HistoryEntry> queryStoredEntries(List<HistoryEntry> entries) {
     // An id alone can repeat after the clock was set back.
     Set<String> storedKeys = new HashSet<>();
     for (List<HistoryEntry> group : Groups.cutByWeight(entries, _ -> 1, MAX_LOOKUP_COUNT)) {

@@ -39,6 +39,7 @@ public final class Settings {
 
   private Map<Setting, String> sessionValues = new HashMap<>();
   private Map<Setting, String> localValues = new HashMap<>();
+  private boolean hasRoleLimits = true;
 
   /**
    * {@code isSuperuser} tests a value of the setting {@code role}, and throws for a refused one.
@@ -64,7 +65,17 @@ public final class Settings {
   /** Takes each of the {@link RoleLimits} from the first of {@code roles} that sets it. */
   public void updateLimits(List<User> roles) {
     RoleLimits.SETTINGS.forEach(
-        setting -> loginValues.put(setting, RoleLimits.resolveValue(setting, roles)));
+        setting ->
+            loginValues.put(
+                setting, RoleLimits.resolveValue(setting, hasRoleLimits ? roles : List.of())));
+  }
+
+  /**
+   * Exempts the session of a query that the coordinator has written from all {@link RoleLimits}.
+   */
+  public void disableRoleLimits() {
+    hasRoleLimits = false;
+    updateLimits(List.of());
   }
 
   public boolean isOn(Setting setting) {

@@ -29,8 +29,8 @@ public record DetachedQuery(String sql, List<Constant> parameters) {
   }
 
   /**
-   * Returns the one column of {@code sql}, read as a superuser. Under REPEATABLE READ, a query of
-   * the history does not wait for a batch, so the thread that writes those may call this.
+   * Returns the one column of {@code sql}, read as a superuser without limits. Under REPEATABLE
+   * READ, a query of the history does not wait for a batch, so the writer of those may call this.
    */
   public static List<String> readStoredColumn(SessionManager sessions, String sql) {
     User superuser =
@@ -46,6 +46,7 @@ public record DetachedQuery(String sql, List<Constant> parameters) {
               .settings()
               .setValue(
                   SettingDefinitions.DEFAULT_ISOLATION, SettingDefinitions.REPEATABLE_READ, false);
+          session.settings().disableRoleLimits();
           session.transaction().beginStatement();
           return new DetachedQuery(sql, List.of())
               .readRows(session).stream().flatMap(row -> row.values().stream()).toList();

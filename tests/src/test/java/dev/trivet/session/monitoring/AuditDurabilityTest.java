@@ -8,8 +8,10 @@ import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.session.Services;
+import dev.trivet.session.statement.DetachedQuery;
 import dev.trivet.storage.table.StorageMessages.RecordHistory;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -201,6 +203,52 @@ class AuditDurabilityTest {
     startCoordinator();
     executeSql("GRANT INSERT ON orders TO ann");
     assertHistoryHas(GRANTS + " ORDER BY 1", "GRANT INSERT ON orders TO ann", GRANT);
+  }
+
+  /** Bug 3001. */
+  @Test
+  void waitingRecoveryDelaysNoOtherRow() throws SQLException {
+    try (HistoryJournal _ = attachJournal()) {
+      executeSql(GRANT);
+      cluster.cutPower(List.of(COORDINATOR));
+    }
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    for (String workerId : cluster.getWorkerIds()) {
+      cluster
+          .getNode(workerId)
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof RunFragment) {
+                  Futures.await(resumed);
+                }
+              });
+    }
+    try {
+      startCoordinator();
+      long rowCount = sumOverTables(Table::getRowCount);
+      executeSql("GRANT INSERT ON orders TO ann");
+      InProcessCluster.waitUntil(
+          "a batch is stored",
+          () -> {
+            flushHistory();
+            return sumOverTables(Table::getRowCount) > rowCount;
+          });
+    } finally {
+      resumed.complete(null);
+    }
+    assertHistoryHas(GRANTS + " ORDER BY 1", "GRANT INSERT ON orders TO ann", GRANT);
+  }
+
+  @Test
+  void recoveryQueryHasNoRoleLimits() throws SQLException {
+    executeSql("INSERT INTO orders SELECT * FROM generate_series(1, 1000)");
+    executeSql("ALTER USER CURRENT_USER SET trivet.max_result_bytes = '1kB'");
+    assertThat(
+            DetachedQuery.readStoredColumn(
+                cluster.getCoordinator(COORDINATOR).getSessions(),
+                "SELECT md5(id::text) FROM orders"))
+        .hasSize(1000);
   }
 
   /** A coordinator in this process has no history interval, and so writes no entry by itself. */
