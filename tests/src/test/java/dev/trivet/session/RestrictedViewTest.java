@@ -86,6 +86,21 @@ class RestrictedViewTest extends SqlClientTestBase {
     client.assertRows(profileQuery, "t");
   }
 
+  /** Bug 3025. */
+  @Test
+  void planOfARecursiveViewRevealsNoOmittedRow() throws SQLException {
+    client.execute(
+        """
+        CREATE VIEW tree AS WITH RECURSIVE r AS (
+          SELECT * FROM employees WHERE department = 'stores'
+          UNION ALL SELECT e.* FROM employees e JOIN r ON e.salary = r.salary + 1) TABLE r;
+        GRANT SELECT ON tree TO PUBLIC
+        """);
+    assertThat(reader.selectRows("EXPLAIN SELECT * FROM tree WHERE salary > 5"))
+        .isEqualTo(reader.selectRows("EXPLAIN TABLE filtered"));
+    reader.assertRows("SELECT salary FROM tree WHERE note::int = 1", "1");
+  }
+
   @Test
   void profileOfAnIncrementalRefreshIsHidden() throws SQLException {
     reader.execute("SET trivet.result_cache = on");

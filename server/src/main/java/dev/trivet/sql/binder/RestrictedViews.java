@@ -28,7 +28,7 @@ record RestrictedViews(BindContext context) {
                 .skip(firstUseIndex)
                 .filter(use -> use.reader() != null && use.reader().id() == view.id())
                 .anyMatch(use -> !isReadable(use.relation()))
-            && !Plans.listNodes(rows.plan()).stream().allMatch(RestrictedViews::keepsAllValues);
+            && !Plans.listNodes(rows.plan()).stream().allMatch(this::keepsAllValues);
     if (!isRestricted) {
       return rows;
     }
@@ -43,9 +43,13 @@ record RestrictedViews(BindContext context) {
             context.getSnapshot().getState().getSchema(relation), Privilege.USAGE);
   }
 
-  private static boolean keepsAllValues(PlanNode node) {
+  private boolean keepsAllValues(PlanNode node) {
     return switch (node) {
-      case PlanNode.Scan _, PlanNode.Shared _, PlanNode.Union _ -> true;
+      // The terms of a recursive table are separate plans, which can omit rows.
+      case PlanNode.Scan scan ->
+          context.getPlans().getRecursiveTables().stream()
+              .noneMatch(table -> table.tableId() == scan.tableId());
+      case PlanNode.Shared _, PlanNode.Union _ -> true;
       case PlanNode.Project project ->
           project.expressions().stream().allMatch(Column.class::isInstance);
       default -> false;
