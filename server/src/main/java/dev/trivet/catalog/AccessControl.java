@@ -42,6 +42,7 @@ public final class AccessControl {
   private final StateRights visible;
   private final StateRights base;
   private final StateRights latest;
+  private final LaterGrants laterGrants;
 
   /**
    * Throws unless {@code sessionUser} may act as {@code role}.
@@ -61,6 +62,7 @@ public final class AccessControl {
     visible = new StateRights(states.visible, new HashMap<>());
     base = new StateRights(states.base, new HashMap<>());
     latest = new StateRights(states.latest, new HashMap<>());
+    laterGrants = new LaterGrants(states, sessionUser, role, base::getRights);
     if (role.id() != sessionUser.id() && !hasPrivilege(sessionUser.id(), role, Privilege.MEMBER)) {
       throw createDenial("permission denied to set role \"" + role.name() + "\"");
     }
@@ -103,7 +105,8 @@ public final class AccessControl {
   /** SET ROLE does not end the restriction of a READ ONLY login. */
   public boolean hasPrivilege(CatalogObject object, Privilege privilege) {
     return !(privilege.changesData() && isReadOnly(sessionUser) && !isSessionObject(object))
-        && hasPrivilege(role.id(), object, privilege);
+        && hasPrivilege(role.id(), object, privilege)
+        && !(privilege == Privilege.SELECT && laterGrants.revealsFormerVersion(object));
   }
 
   /** {@code roleId} may be {@link ObjectIds#PUBLIC_ROLE}. */
@@ -190,7 +193,9 @@ public final class AccessControl {
   public void checkPrivilege(CatalogObject object, Privilege privilege) {
     checkGrantsKnown(role.id(), object, privilege);
     if (!hasPrivilege(object, privilege)) {
-      throw createDenial(object, privilege);
+      throw privilege == Privilege.SELECT && hasPrivilege(role.id(), object, privilege)
+          ? createLaterGrantConflict(object)
+          : createDenial(object, privilege);
     }
     if (privilege.changesData() || privilege == Privilege.TEMPORARY || object instanceof User) {
       requireUntilCommit(object, privilege);
@@ -210,6 +215,9 @@ public final class AccessControl {
         || (states.hasOldSnapshot()
             && !hasPrivilege(latest.findVersion(view).getOwnerId(), relation, Privilege.SELECT))) {
       throw createDenial(relation, Privilege.SELECT);
+    }
+    if (laterGrants.revealsFormerVersion(view, relation)) {
+      throw createLaterGrantConflict(relation);
     }
     commitChecks.requireIfWriting(
         new Precondition.RetainedPrivilege(view.getOwnerId(), relation.id(), Privilege.SELECT));
@@ -351,6 +359,12 @@ public final class AccessControl {
   private void requireUntilCommit(CatalogObject object, Privilege privilege) {
     commitChecks.requireForWrite(
         new Precondition.RetainedPrivilege(role.id(), object.id(), privilege));
+  }
+
+  private static TrivetException createLaterGrantConflict(CatalogObject object) {
+    return CatalogEditor.createConflict(
+        "%s has changed since this transaction's snapshot, which lacks the privilege to read it",
+        object.formatName());
   }
 
   private static TrivetException createDenial(CatalogObject object, Privilege privilege) {

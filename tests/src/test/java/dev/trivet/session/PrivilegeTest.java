@@ -37,7 +37,8 @@ class PrivilegeTest extends SqlClientTestBase {
   void dropObjects() throws SQLException {
     user.close();
     client.execute(
-        addPrefix("DROP TABLE @table CASCADE; DROP OWNED BY @user, @role; DROP USER @user, @role"));
+        addPrefix(
+            "DROP TABLE @table CASCADE; DROP SCHEMA IF EXISTS @schema; DROP OWNED BY @user, @role; DROP USER @user, @role"));
   }
 
   @ParameterizedTest
@@ -91,6 +92,42 @@ class PrivilegeTest extends SqlClientTestBase {
         addPrefix(
             "CREATE OR REPLACE VIEW @view AS TABLE @table LIMIT 0; ALTER VIEW @view OWNER TO CURRENT_USER"));
     user.assertError(addPrefix("TABLE @view"), "42501");
+  }
+
+  /** Bug 3021. The columns are the setup, the restriction, the later grant, and the user's read. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE @table ADD pay int | ALTER TABLE @table DROP pay | GRANT SELECT ON @table TO @user | TABLE @table
+          SELECT 1 | TRUNCATE @table | GRANT SELECT ON @table TO @role | TABLE @table
+          CREATE VIEW @view AS TABLE @table | CREATE OR REPLACE VIEW @view AS TABLE @table LIMIT 0 | GRANT SELECT ON @view TO @user | TABLE @view
+          CREATE VIEW @view AS TABLE @table; CREATE VIEW @outer AS TABLE @view | CREATE OR REPLACE VIEW @view AS TABLE @table LIMIT 0 | GRANT SELECT ON @outer TO @user | TABLE @outer
+          CREATE VIEW @view AS TABLE @table; ALTER VIEW @view OWNER TO @user | TRUNCATE @table | GRANT SELECT ON @table TO @user | TABLE @view
+          CREATE SCHEMA @schema; ALTER TABLE @table SET SCHEMA @schema; SET search_path = public, @schema; GRANT SELECT ON @table TO PUBLIC | TRUNCATE @table | GRANT USAGE ON SCHEMA @schema TO @user | TABLE @schema.@table
+          ALTER USER @user NOINHERIT; GRANT SELECT ON @table TO @role; REVOKE @role FROM @user | TRUNCATE @table | GRANT @role TO @user | SET LOCAL ROLE @role; TABLE @table
+          """)
+  void laterGrantRevealsNothingThatWasRemovedBeforeIt(
+      String setup, String restriction, String grant, String read) throws SQLException {
+    client.execute(addPrefix(setup));
+    user.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    client.execute(addPrefix(restriction));
+    client.execute(addPrefix(grant));
+
+    user.assertError(addPrefix(read), "40001", "privilege to read");
+    user.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ");
+    user.execute(addPrefix(read));
+  }
+
+  @Test
+  void laterGrantRevealsNoFormerStatistics() throws SQLException {
+    String query = addPrefix("SELECT count(*) FROM system.columns WHERE table_name = '@table'");
+    user.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    client.execute(addPrefix("TRUNCATE @table; GRANT SELECT ON @table TO @user"));
+    user.assertRows(query, "0");
+    user.execute("ROLLBACK");
+    user.assertRows(query, "1");
   }
 
   @Test
