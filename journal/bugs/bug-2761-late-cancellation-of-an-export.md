@@ -10,6 +10,6 @@ and commits.
 **Fix.** From that decision until the request's next statement, such an error is 08007, as after a commit, and says that the files remain.
 Ignoring the cancellation would also have made the commit of the transaction's other writes uncancelable.
 
-**Test.** `ExportTest.cancellationAfterTheLastStepIsNoDefiniteError`.
+**Test.** `ExportTest.cancellationAfterTheLastStepIsNoDefiniteError`. The tester's script accepts only 57014 or success. It passes once it also accepts 08007, and that version fails without the fix.
 
 **Cost.** None.

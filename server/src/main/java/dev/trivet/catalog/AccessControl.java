@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Decides every privilege of one statement or request. A statement with an old snapshot gets the
@@ -267,6 +269,35 @@ public final class AccessControl {
       case Schema _ -> checkPrivilege(states.visible.database(), Privilege.CREATE);
       case Database _, User _ -> checkSuperuser("a change of the owner of " + object.formatName());
     }
+  }
+
+  /** Throws if an old snapshot hides an object for which {@code isSelected} holds by now. */
+  public void checkNoNewObjects(Predicate<CatalogObject> isSelected) {
+    if (states.hasOldSnapshot()) {
+      states
+          .latest
+          .streamObjects()
+          .filter(isSelected)
+          .filter(object -> states.base.findObject(object.id()).filter(isSelected).isEmpty())
+          .findAny()
+          .ifPresent(
+              object -> {
+                throw CatalogEditor.createConflict(
+                    "another transaction has created or changed %s", object.formatName());
+              });
+    }
+  }
+
+  /**
+   * Returns the properties that {@code factory} gives a new object. Throws if an old snapshot has
+   * outdated default privileges for it.
+   */
+  public ObjectProperties createProperties(Function<Database, ObjectProperties> factory) {
+    if (states.hasOldSnapshot()
+        && !factory.apply(states.base.database()).equals(factory.apply(states.latest.database()))) {
+      throw CatalogEditor.createConflict("another transaction has changed default privileges");
+    }
+    return factory.apply(states.visible.database());
   }
 
   public void checkConnect() {

@@ -27,6 +27,12 @@ public sealed interface ObjectEdit {
 
   record RenameView(long viewId, long schemaId, String newName) implements ObjectEdit {}
 
+  /** Applies {@link View#pinColumns} to each query that reads the relation. */
+  record PinColumns(long relationId, int columnCount) implements ObjectEdit {}
+
+  /** Applies {@link View#withoutColumn} to each query that reads the relation. */
+  record RemovePinnedColumn(long relationId, int columnIndex) implements ObjectEdit {}
+
   record CreateSchema(Schema schema) implements ObjectEdit {}
 
   /** Rejects the entry unless the schema still has {@code name}. */

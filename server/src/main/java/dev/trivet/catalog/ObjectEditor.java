@@ -58,6 +58,10 @@ final class ObjectEditor implements CatalogObjects {
         views.remove(view.getKey());
         putObject(view.withName(newName).withProperties(view.properties().withSchema(schemaId)));
       }
+      case ObjectEdit.PinColumns(long relationId, int columnCount) ->
+          editReaders(relationId, query -> query.pinColumns(relationId, columnCount));
+      case ObjectEdit.RemovePinnedColumn(long relationId, int columnIndex) ->
+          editReaders(relationId, query -> query.withoutColumn(relationId, columnIndex));
       case ObjectEdit.CountRevocation _ -> database = database.countRevocation();
       case ObjectEdit.CreateSchema(Schema schema) -> createSchema(schema);
       case ObjectEdit.RenameSchema(long schemaId, String name, String newName) -> {
@@ -154,6 +158,15 @@ final class ObjectEditor implements CatalogObjects {
   void setMaterializedQuery(View query) {
     putObject(Materialization.setQuery(CatalogEditor.getTable(tables, query.id()), query));
     requireDependencies(query);
+  }
+
+  private void editReaders(long relationId, UnaryOperator<View> edit) {
+    for (View query : findDependents(relationId)) {
+      putObject(
+          getDefinedRelation(query) instanceof Table table
+              ? Materialization.setQuery(table, edit.apply(query))
+              : edit.apply(query));
+    }
   }
 
   private void requireDependencies(View view) {

@@ -320,6 +320,36 @@ public sealed interface Precondition {
     }
   }
 
+  /**
+   * Like {@link RetainedGrants}, but the log stores only that no revocation follows the last check,
+   * so the entry does not grow with the grants.
+   */
+  record UnrevokedGrants(long objectId, List<Acl.Grant> grants) implements Precondition {
+    @Override
+    public List<Precondition> listStoredForms(CatalogState latest) {
+      checkState(latest);
+      return List.of(new SameRevocationCount(latest.database().revocationCount()));
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      state
+          .findObject(objectId)
+          .filter(object -> !object.getAcl().grants().equals(grants))
+          .ifPresent(_ -> new RetainedGrants(objectId, grants).checkState(state));
+    }
+  }
+
+  /** No {@link ObjectEdit.CountRevocation} has followed. */
+  record SameRevocationCount(long revocationCount) implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      if (state.database().revocationCount() != revocationCount) {
+        throw createConflict("another transaction has revoked a privilege or changed an owner");
+      }
+    }
+  }
+
   /** The object has this owner, unless it was dropped. */
   record SameOwner(long objectId, long ownerId) implements Precondition {
     @Override

@@ -128,14 +128,14 @@ public record View(
   }
 
   /** Returns this view such that it sees no column that {@code relationId} gains from now on. */
-  public View pinColumns(long relationId, int columnCount) {
+  View pinColumns(long relationId, int columnCount) {
     Map<String, Integer> counts = new HashMap<>(visibleColumnCounts);
     counts.putIfAbsent(findWrittenName(relationId).orElseThrow(), columnCount);
     return withDependencies(dependencyIds, counts);
   }
 
   /** Returns this view after {@code relationId} has lost a column that the view does not use. */
-  public View withoutColumn(long relationId, int columnIndex) {
+  View withoutColumn(long relationId, int columnIndex) {
     Map<String, Integer> counts = new HashMap<>(visibleColumnCounts);
     counts.computeIfPresent(
         findWrittenName(relationId).orElseThrow(),
@@ -231,9 +231,21 @@ public record View(
         .equals(stored);
   }
 
-  /** Returns whether {@code other} is this view with the same query, whatever its name. */
+  /**
+   * Returns whether {@code other} is this view with the same query, whatever its name. A pin, or
+   * the drop of an unused column, keeps the query; only a replacement raises or removes a pinned
+   * count.
+   */
   boolean hasSameQuery(View other) {
-    return id == other.id && withIdentityOf(other).equals(other);
+    return id == other.id
+        && visibleColumnCounts.entrySet().stream()
+            .allMatch(
+                pin ->
+                    other.visibleColumnCounts.getOrDefault(pin.getKey(), Integer.MAX_VALUE)
+                        <= pin.getValue())
+        && withIdentityOf(other)
+            .withDependencies(dependencyIds, other.visibleColumnCounts)
+            .equals(other);
   }
 
   private Optional<String> findWrittenName(long relationId) {

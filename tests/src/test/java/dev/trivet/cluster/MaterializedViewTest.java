@@ -193,7 +193,8 @@ class MaterializedViewTest extends LoadFixture {
       first.assertError("COMMIT", "40001");
       first.execute("BEGIN; ALTER TABLE t ADD a int");
       second.execute("ALTER TABLE u ADD b int");
-      first.assertError("COMMIT", "40001");
+      first.execute("COMMIT; INSERT INTO u VALUES (2, 7); REFRESH MATERIALIZED VIEW pair");
+      first.assertRows("TABLE pair", "2");
       first.execute("BEGIN; CREATE MATERIALIZED VIEW late AS TABLE u");
       second.execute("DROP TABLE u CASCADE");
       first.assertError("COMMIT", "42P01");

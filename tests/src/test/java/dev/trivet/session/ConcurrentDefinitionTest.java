@@ -78,6 +78,19 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO copy TABLE orders; DROP TABLE orders CASCADE
           CREATE TABLE copy (LIKE orders) | ALTER TABLE orders ADD cost int | ALTER TABLE orders RENAME TO old
           CREATE TABLE copy (LIKE orders) | DROP TABLE orders CASCADE; CREATE TABLE @a.orders (price int); ALTER TABLE orders OWNER TO @user | INSERT INTO copy TABLE orders; DROP TABLE orders
+          CREATE TEMP TABLE copy AS TABLE orders | ALTER TABLE orders ALTER price TYPE bigint USING price * 100 | DELETE FROM orders; INSERT INTO orders TABLE copy
+          CREATE TEMP TABLE copy AS TABLE orders | ALTER TABLE orders DROP price, ADD tax int | MERGE INTO orders USING copy ON orders.id = copy.id WHEN MATCHED THEN UPDATE SET id = 2
+          CREATE TEMP TABLE copy (LIKE orders); INSERT INTO copy VALUES (3, 7) | ALTER TABLE orders DROP price, ADD tax int | INSERT INTO orders TABLE copy
+          CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO orders VALUES (3)
+          DELETE FROM orders WHERE id = 2 | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 2 AS id; ALTER TABLE orders OWNER TO @user | INSERT INTO orders VALUES (2)
+          CREATE TABLE copy AS TABLE order_view | CREATE OR REPLACE VIEW @b.order_view AS SELECT id FROM orders WHERE false | CREATE OR REPLACE VIEW @b.order_view AS TABLE copy
+          CREATE TABLE copy AS TABLE order_view | CREATE OR REPLACE VIEW @b.order_view AS SELECT id FROM orders WHERE false | DROP VIEW order_view
+          GRANT SELECT ON orders TO @group; COMMIT; BEGIN; REVOKE SELECT ON orders FROM @group | ALTER TABLE orders RENAME TO old | SELECT 1
+          GRANT SELECT ON orders TO @group; COMMIT; BEGIN; REVOKE SELECT ON orders FROM @group | ALTER SCHEMA @a RENAME TO @old | SELECT 1
+          GRANT SELECT ON orders TO @group; COMMIT; BEGIN; ALTER TABLE orders RENAME TO old | REVOKE SELECT ON orders FROM @group | SELECT 1
+          GRANT SELECT ON order_view TO @group; COMMIT; BEGIN; ALTER VIEW order_view RENAME TO old | REVOKE SELECT ON order_view FROM @group | SELECT 1
+          CREATE VIEW @a.joined AS SELECT 1 AS one FROM orders NATURAL JOIN archive; ALTER TABLE orders ADD tax int; ALTER TABLE archive ADD tax int; COMMIT; BEGIN; ALTER TABLE orders DROP tax | CREATE OR REPLACE VIEW @a.joined AS SELECT 1 AS one FROM orders NATURAL JOIN archive | SELECT 1
+          CREATE TABLE stock (id int, amount int); CREATE VIEW joined AS SELECT id FROM orders NATURAL JOIN stock; COMMIT; BEGIN; ALTER TABLE orders RENAME price TO total | ALTER TABLE stock RENAME amount TO total | SELECT 1
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           ALTER TABLE orders DROP price | ALTER SCHEMA @a RENAME TO @old | SELECT 1
@@ -119,7 +132,10 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           TABLE orders | DROP TABLE @a.orders CASCADE | INSERT INTO archive TABLE orders
           TABLE secrets | REVOKE SELECT ON secrets FROM @user | TRUNCATE orders
           CREATE TABLE copy (LIKE orders) | INSERT INTO orders VALUES (3) | INSERT INTO copy TABLE orders; DROP TABLE orders CASCADE
-          CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO orders VALUES (3)
+          CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO archive VALUES (3)
+          REVOKE SELECT ON ALL TABLES IN SCHEMA @a FROM @group | ALTER TABLE orders RENAME TO old | SELECT 1
+          GRANT SELECT ON orders TO @group; COMMIT; BEGIN; REVOKE SELECT ON orders FROM @group | ALTER TABLE orders ADD tax int | SELECT 1
+          ALTER TABLE orders RENAME TO old | GRANT SELECT ON orders TO @group; REVOKE SELECT ON secrets FROM @user | SELECT 1
           ALTER TABLE orders ADD cost int; CREATE TABLE copy (LIKE orders); CREATE TABLE second (LIKE copy) | INSERT INTO archive VALUES (3) | DROP TABLE orders, copy CASCADE
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders | TRUNCATE orders | DELETE FROM @b.orders
           CREATE TABLE copy AS TABLE secret_view | DROP VIEW secret_view | SELECT 1
@@ -136,6 +152,79 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
     executeSql(client, concurrentSql);
     executeSql(user, lastSql + "; INSERT INTO @b.orders VALUES (9); COMMIT");
     client.assertRows(addPrefix("SELECT max(id) FROM @b.orders"), "9");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE orders ADD tax int | ALTER TABLE archive ADD tax int
+          ALTER TABLE orders ADD tax int | ALTER TABLE archive RENAME TO old
+          ALTER TABLE archive RENAME TO old | ALTER TABLE orders ADD tax int
+          ALTER TABLE orders DROP note | ALTER TABLE archive DROP note, ADD tax int
+          """)
+  void altersTwoTablesOfOneViewConcurrently(String firstSql, String concurrentSql)
+      throws SQLException {
+    executeSql(
+        user,
+        """
+        INSERT INTO archive VALUES (1, 5); CREATE VIEW joined AS SELECT * FROM orders NATURAL JOIN archive;
+        CREATE MATERIALIZED VIEW stored AS SELECT * FROM orders NATURAL JOIN archive\
+        """);
+    if (firstSql.contains("note")) {
+      executeSql(user, "ALTER TABLE orders ADD note text; ALTER TABLE archive ADD note text");
+    }
+    executeSql(user, "BEGIN; " + firstSql);
+    executeSql(client, concurrentSql);
+    executeSql(user, "COMMIT; REFRESH MATERIALIZED VIEW stored");
+    user.assertRows(
+        "SELECT id + price FROM joined UNION ALL SELECT id + price FROM stored", "6", "6");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER VIEW order_view OWNER TO CURRENT_USER | CREATE OR REPLACE VIEW @b.order_view AS TABLE secrets | SELECT 1
+          REASSIGN OWNED BY @user TO CURRENT_USER | CREATE OR REPLACE VIEW @b.order_view AS TABLE secrets | SELECT 1
+          TABLE order_view | CREATE OR REPLACE VIEW @b.order_view AS TABLE secrets | ALTER VIEW order_view OWNER TO CURRENT_USER
+          GRANT SELECT ON orders TO @group; COMMIT; BEGIN; DROP OWNED BY @group | ALTER TABLE orders RENAME TO old | SELECT 1
+          GRANT SELECT ON orders TO @group; COMMIT; BEGIN; ALTER SCHEMA @a RENAME TO @old | REVOKE SELECT ON orders FROM @group | SELECT 1
+          """)
+  void refusesAdministrationThatMissesAChangeOfTheUser(
+      String firstSql, String concurrentSql, String lastSql) throws SQLException {
+    executeSql(client, "BEGIN; " + firstSql);
+    executeSql(user, concurrentSql);
+    client.assertError(addPrefix(lastSql + "; COMMIT"), "40001");
+    client.execute("ROLLBACK");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM @group | CREATE TABLE pay (amount int)
+          ALTER DEFAULT PRIVILEGES REVOKE SELECT ON TABLES FROM @group | CREATE VIEW pay AS SELECT 1
+          ALTER DEFAULT PRIVILEGES REVOKE USAGE ON SCHEMAS FROM @group | CREATE SCHEMA @old
+          GRANT SELECT ON @a.orders TO @group | DROP OWNED BY @group
+          CREATE TABLE @a.pay (amount int); ALTER TABLE @a.pay OWNER TO @group | DROP OWNED BY @group
+          ALTER TABLE @a.orders OWNER TO @group | REASSIGN OWNED BY @group TO CURRENT_USER
+          CREATE TABLE @a.pay (amount int) | REVOKE SELECT ON ALL TABLES IN SCHEMA @a FROM @group
+          """)
+  void refusesChangeOfAccessFromAnOutdatedSnapshot(String concurrentSql, String lastSql)
+      throws SQLException {
+    executeSql(
+        client,
+        "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO @group; ALTER DEFAULT PRIVILEGES GRANT USAGE ON SCHEMAS TO @group");
+    executeSql(client, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE secrets");
+    try (SqlClient other = connectWith("")) {
+      executeSql(other, concurrentSql);
+    }
+    client.assertError(addPrefix(lastSql + "; COMMIT"), "40001");
+    client.execute("ROLLBACK");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
+import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Precondition;
@@ -76,16 +77,10 @@ public final class ObjectChanges {
     transaction.stageChange(new Change.CreateView(view, replace));
   }
 
-  /** Sets the query of a view or a materialized view, and returns the staged change. */
-  public Change setQuery(StoredRelation relation, View query) {
+  public void setMaterializedQuery(View query) {
     query.dependencyIds().forEach(this::requireRelation);
     requireViewAndDependents(query);
-    Change change =
-        relation instanceof View
-            ? new Change.CreateView(query, true)
-            : new Change.SetMaterializedQuery(query);
-    transaction.stageChange(change);
-    return change;
+    transaction.stageChange(new Change.SetMaterializedQuery(query));
   }
 
   /** Conflicts as a truncation does. The caller then loads the new rows. */
@@ -104,6 +99,7 @@ public final class ObjectChanges {
 
   public void renameView(View view, long schemaId, String newName) {
     requireViewAndDependents(view);
+    readSet.requireGrants(view.id());
     readSet.requireReadRelation(RelationKeys.createKey(schemaId, newName));
     editObjects(List.of(new ObjectEdit.RenameView(view.id(), schemaId, newName)));
   }
@@ -113,6 +109,11 @@ public final class ObjectChanges {
     readSet.getStatementState().tables().values().stream()
         .filter(table -> table.getSchemaId() == schema.id())
         .forEach(table -> readSet.requireRows(table.id()));
+    readSet.requireGrants(schema.id());
+    readSet
+        .getStatementState()
+        .listRelations(schema.id())
+        .forEach(relation -> readSet.requireGrants(relation.id()));
     readSet.requireReadRelations(schema.id());
     readSet.requireReadSchema(newName);
     editObjects(List.of(new ObjectEdit.RenameSchema(schema.id(), schema.name(), newName)));
@@ -140,6 +141,27 @@ public final class ObjectChanges {
   /** Fails the commit if another transaction alters, replaces or drops the relation. */
   public void requireRelation(long relationId) {
     readSet.findCommittedKey(relationId).ifPresent(readSet::requireRelation);
+  }
+
+  /** Conflicts with a replacement of a query, which would run with the new owner's privileges. */
+  public void setOwners(List<CatalogObject> objects, long ownerId) {
+    for (CatalogObject object : objects) {
+      if (object instanceof StoredRelation relation && relation.findQuery().isPresent()) {
+        requireName(object.id());
+      }
+    }
+    editObjects(
+        objects.stream().map(object -> new ObjectEdit.SetOwner(object.id(), ownerId)).toList());
+  }
+
+  /** Fails the commit if another transaction gives the name of the object another meaning. */
+  public void requireName(long objectId) {
+    switch (readSet.getStatementState().findObject(objectId).orElse(null)) {
+      case StoredRelation relation -> readSet.requireName(relation.getKey());
+      case Schema schema ->
+          readSet.addPrecondition(new Precondition.SameSchema(schema.name(), schema.id()));
+      case null, default -> {}
+    }
   }
 
   /** Fails the commit if another transaction changes the owner of the object. */

@@ -87,9 +87,11 @@ final class ReadSet {
     }
   }
 
+  /** Also requires the definition of the first query, whose rows the change may store again. */
   Optional<Precondition> requireDefinition(long tableId) {
     Optional<Precondition> precondition = findTable(tableId).map(Precondition.SameDefinition::of);
     precondition.ifPresent(preconditions::add);
+    Optional.ofNullable(firstReadDefinitions.get(tableId)).ifPresent(preconditions::add);
     findCommittedKey(tableId).ifPresent(this::requireSchemaName);
     return precondition;
   }
@@ -194,7 +196,6 @@ final class ReadSet {
               requireDefinition(tableId);
               requireReadRelation(name);
               preconditions.add(new Precondition.SameRows(name, version));
-              Optional.ofNullable(firstReadDefinitions.get(tableId)).ifPresent(preconditions::add);
             });
   }
 
@@ -213,18 +214,32 @@ final class ReadSet {
     includesConcurrentRows = isIncluded;
   }
 
-  void requireRelation(String name) {
+  /** Requires that {@code name} denotes the same table, or the same view with the same query. */
+  void requireName(String name) {
     preconditions.add(Precondition.SameRelation.of(statementState, name));
+    requireReadRelation(name);
+  }
+
+  void requireRelation(String name) {
+    requireName(name);
     Table table = statementState.tables().get(name);
     if (table != null) {
       requireDefinition(table.id());
     }
-    requireSchemaName(name);
+  }
+
+  /** Requires the grants of an object whose name a copy with those grants may take. */
+  void requireGrants(long objectId) {
+    statementState
+        .findObject(objectId)
+        .ifPresent(
+            object ->
+                preconditions.add(
+                    new Precondition.UnrevokedGrants(objectId, object.getAcl().grants())));
   }
 
   /** Covers every view that dropping or replacing the relation would drop or change. */
   void requireRelationAndDependents(String name) {
-    resolvedNames.checkNotRedirected(name);
     requireRelation(name);
     Deque<StoredRelation> pending = new ArrayDeque<>();
     statementState

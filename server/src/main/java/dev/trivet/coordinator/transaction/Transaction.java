@@ -213,6 +213,7 @@ public final class Transaction implements AutoCloseable {
   /** Conflicts as a drop does, because a copy of the table may take its name. */
   public void renameTable(long tableId, long schemaId, String newName) {
     getReadSet().requireRows(tableId);
+    readSet.requireGrants(tableId);
     requireReadRelation(schemaId, newName);
     alterTable(tableId, new Change.RenameTable(tableId, schemaId, newName));
   }
@@ -287,8 +288,7 @@ public final class Transaction implements AutoCloseable {
 
   /** Starts a DELETE or an UPDATE, which must take its snapshot after this returns. */
   public RowChange beginRowChange(Table table, DeletionQueries queries) {
-    getReadSet().requireDefinition(table.id());
-    readSet.findCommittedKey(table.id()).ifPresent(readSet::requireReadRelation);
+    getReadSet().findCommittedKey(table.id()).ifPresent(readSet::requireRelation);
     boolean hasFixedSnapshot = repeatableRead && (hasQueried || !stagedChanges.isEmpty());
     CompactionBarrier barrier = transactions.getBarrier(table);
     Optional<LoadRecord> firstChange =

@@ -1,7 +1,6 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.CatalogObject;
-import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.User;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.ast.Statement;
@@ -25,8 +24,6 @@ public record AlterOwnerHandler(Statement.AlterOwner alter) implements Definitio
     CatalogObject object = context.getResolver().getObject(alter.kind(), alter.name());
     User owner = context.resolveRole(alter.owner());
     context.getAccess().checkOwnerChange(object, owner);
-    transaction
-        .getObjectChanges()
-        .editObjects(List.of(new ObjectEdit.SetOwner(object.id(), owner.id())));
+    transaction.getObjectChanges().setOwners(List.of(object), owner.id());
   }
 }

@@ -32,7 +32,13 @@ public record CreateSchemaHandler(Statement.CreateSchema create) implements Defi
       return;
     }
     Schema schema =
-        new Schema(ObjectIds.createId(), name, database.createSchemaProperties(owner.id()), null);
+        new Schema(
+            ObjectIds.createId(),
+            name,
+            context
+                .getAccess()
+                .createProperties(version -> version.createSchemaProperties(owner.id())),
+            null);
     transaction.getObjectChanges().editObjects(List.of(new ObjectEdit.CreateSchema(schema)));
   }
 

@@ -24,6 +24,10 @@ public record DropOwnedHandler(Statement.DropOwned drop) implements DefinitionHa
   public void stageChanges(DefinitionContext context, Transaction transaction) {
     List<Long> roleIds =
         drop.roles().stream().map(name -> context.resolveRole(name, Privilege.USAGE).id()).toList();
+    for (long roleId : roleIds) {
+      context.getAccess().checkNoNewObjects(object -> object.getOwnerId() == roleId);
+      context.getAccess().checkNoNewObjects(object -> object.getAcl().refersToRole(roleId));
+    }
     CatalogState state = context.getSnapshot().getState();
     List<Schema> schemas =
         state.database().schemas().stream()
@@ -57,6 +61,7 @@ public record DropOwnedHandler(Statement.DropOwned drop) implements DefinitionHa
       if (context.getAccess().hasPrivilege(object, Privilege.OWN)) {
         context.getAccess().checkPrivilege(object, Privilege.OWN);
         transaction.getObjectChanges().requireOwner(object.id());
+        transaction.getObjectChanges().requireName(object.id());
         objectIds.add(object.id());
       } else {
         context.sendWarning(

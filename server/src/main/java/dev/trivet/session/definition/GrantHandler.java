@@ -3,6 +3,7 @@ package dev.trivet.session.definition;
 import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Privilege;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.cpu.TimeSlice;
@@ -29,6 +30,10 @@ public record GrantHandler(Statement.Grant grant) implements DefinitionHandler {
     PrivilegeEdits edits = PrivilegeEdits.resolveGrantees(grant.change(), context);
     // A new owner becomes the grantor of the former one's grants, which a REVOKE would then miss.
     objects.keySet().forEach(transaction.getObjectChanges()::requireOwner);
+    // A copy with the grants could take the name of an object.
+    objects.values().stream()
+        .filter(edits::mayRevokeGrant)
+        .forEach(object -> transaction.getObjectChanges().requireName(object.id()));
     transaction
         .getObjectChanges()
         .editObjects(
@@ -51,6 +56,11 @@ public record GrantHandler(Statement.Grant grant) implements DefinitionHandler {
       return Stream.of(named);
     }
     context.getAccess().checkPrivilege(named, Privilege.USAGE);
+    context
+        .getAccess()
+        .checkNoNewObjects(
+            object ->
+                object instanceof StoredRelation relation && relation.getSchemaId() == named.id());
     return context.getSnapshot().getState().listRelations(named.id()).stream();
   }
 

@@ -2,6 +2,7 @@ package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Acl;
 import dev.trivet.catalog.AclEdit;
+import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Privilege;
@@ -12,9 +13,11 @@ import dev.trivet.sql.ast.RoleName;
 import dev.trivet.sql.ast.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Turns the clauses of a GRANT or a REVOKE into edits of access control lists. */
 record PrivilegeEdits(
@@ -48,6 +51,13 @@ record PrivilegeEdits(
       }
     }
     return change.privileges().isEmpty() ? valid : change.privileges();
+  }
+
+  boolean mayRevokeGrant(CatalogObject object) {
+    return change.revoke()
+        && !Collections.disjoint(
+            object.getAcl().grants().stream().map(Acl.Grant::granteeId).collect(Collectors.toSet()),
+            granteeIds);
   }
 
   AclEdit createEdit(Map<Privilege, Long> grantorIds) {

@@ -1,12 +1,12 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.CatalogObject;
-import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.User;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.sql.ast.Statement;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** REASSIGN OWNED. */
 public record ReassignOwnedHandler(Statement.ReassignOwned reassign) implements DefinitionHandler {
@@ -22,22 +22,14 @@ public record ReassignOwnedHandler(Statement.ReassignOwned reassign) implements 
             .map(name -> context.resolveRole(name, Privilege.USAGE).id())
             .toList();
     User owner = context.resolveRole(reassign.owner(), Privilege.USAGE);
+    Predicate<CatalogObject> isOwned = object -> roleIds.contains(object.getOwnerId());
+    context.getAccess().checkNoNewObjects(isOwned);
     List<CatalogObject> objects =
-        context
-            .getSnapshot()
-            .getState()
-            .streamObjects()
-            .filter(object -> roleIds.contains(object.getOwnerId()))
-            .toList();
+        context.getSnapshot().getState().streamObjects().filter(isOwned).toList();
     for (CatalogObject object : objects) {
       context.getAccess().checkOwnerChange(object, owner);
       transaction.getObjectChanges().requireOwner(object.id());
     }
-    transaction
-        .getObjectChanges()
-        .editObjects(
-            objects.stream()
-                .map(object -> new ObjectEdit.SetOwner(object.id(), owner.id()))
-                .toList());
+    transaction.getObjectChanges().setOwners(objects, owner.id());
   }
 }

@@ -51,9 +51,10 @@ public record RelationChanges(DefinitionContext context, Transaction transaction
   }
 
   ObjectProperties createProperties(Schema schema) {
-    return getState()
-        .database()
-        .createRelationProperties(schema.id(), context.getAccess().getRole().id());
+    long ownerId = context.getAccess().getRole().id();
+    return context
+        .getAccess()
+        .createProperties(database -> database.createRelationProperties(schema.id(), ownerId));
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.KeyConstraint;
+import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
@@ -136,7 +137,7 @@ public final class TableAlteration {
     }
     stageChange(new Change.AddColumn(tableId, column));
     sources.add(new ColumnSource.Added(value));
-    findReaders(table).forEach(view -> replaceView(view.pinColumns(tableId, columnCount)));
+    editReaders(new ObjectEdit.PinColumns(tableId, columnCount));
     setDefault(column.name(), value);
     if (value != null) {
       recordFillValue(createBinder().bindDefault(value, column), columnCount);
@@ -294,7 +295,7 @@ public final class TableAlteration {
     setConstraints(
         constraints.withColumnIds(constraints.columnIds().dropColumn(index, names.size())));
     sources.remove(index);
-    findReaders(table).forEach(view -> replaceView(view.withoutColumn(tableId, index)));
+    editReaders(new ObjectEdit.RemovePinnedColumn(tableId, index));
     if (table.layout().keyIndexes().contains(index)) {
       context.sendNotice(
           "column \"%s\" was in the distribution key: table \"%s\" is now distributed randomly"
@@ -311,6 +312,8 @@ public final class TableAlteration {
         throw createViewError(
             "rename column \"%s\" of".formatted(rename.name()), table, reader.view());
       }
+      // Another of the view's tables could get a column of the same name.
+      reader.view().dependencyIds().forEach(transaction.getObjectChanges()::requireRelation);
     }
   }
 
@@ -345,8 +348,11 @@ public final class TableAlteration {
     return new Binder(context.getSnapshot(), context, Parameters.NONE);
   }
 
-  private void replaceView(View view) {
-    applyChange(transaction.getObjectChanges().setQuery(getReader(view), view));
+  private void editReaders(ObjectEdit edit) {
+    if (!findReaders(getTable()).isEmpty()) {
+      transaction.getObjectChanges().editObjects(List.of(edit));
+      applyChange(new Change.EditObjects(List.of(edit)));
+    }
   }
 
   private StoredRelation getReader(View query) {

@@ -1,6 +1,6 @@
 package dev.trivet.session.definition;
 
-import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
@@ -38,16 +38,9 @@ record ViewReplacement(DefinitionContext context, View previous) {
       }
     }
     if (types.size() > previousCount) {
-      CatalogState state = context.getSnapshot().getState();
-      state
-          .findDependents(previous.id())
-          .forEach(
-              reader ->
-                  transaction
-                      .getObjectChanges()
-                      .setQuery(
-                          state.getDefinedRelation(reader),
-                          reader.pinColumns(previous.id(), previousCount)));
+      transaction
+          .getObjectChanges()
+          .editObjects(List.of(new ObjectEdit.PinColumns(previous.id(), previousCount)));
     }
   }
 

@@ -68,7 +68,7 @@ record CreateMaterializedViewHandler(Statement.CreateMaterializedView create, lo
     View query =
         text.createView(
             table.id(), table.name(), table.properties(), columnNames, context.getTimeZone());
-    transaction.getObjectChanges().setQuery(table, query);
+    transaction.getObjectChanges().setMaterializedQuery(query);
     return Optional.of(Materialization.setQuery(table, query));
   }
 }
