@@ -114,12 +114,14 @@ class FailureAttributionTest extends LoadFixture {
   }
 
   @Test
-  void rollingRestartDuringALoadAsksForARetry() {
+  void simultaneousCrashesDuringALoadAskForARetry() {
     startClusterWithTable(InProcessOptions.ofWorkers(3));
     try (Transaction transaction = beginTransaction(COORDINATOR)) {
       Load load = transaction.beginLoad(tableId, null);
       WriteSummary summary = writeRows(COORDINATOR, load, 0);
-      waitForMaintenanceRounds();
+      cluster.getWorkerIds().forEach(cluster::killNode);
+      cluster.getWorkerIds().forEach(cluster::startNode);
+      cluster.waitUntilReady();
       assertFails(SqlState.SERIALIZATION_FAILURE, "retry the load", () -> load.finish(summary));
     }
     commitLoad(0);

@@ -229,6 +229,7 @@ public final class LoadWriter implements BatchSink {
     if (buffer.getRowCount() == 0) {
       return;
     }
+    fallbacks.renewProbes();
     Batch batch = buffer.build();
     Partitions partitions = partitioner.partition(batch);
     statistics.add(batch, partitions.keyHashes());
@@ -263,15 +264,16 @@ public final class LoadWriter implements BatchSink {
     return Stream.concat(senders.values().stream(), fallbacks.streamReopenedSenders()).toList();
   }
 
+  /** Returns the senders to the replicas of {@code bucket}, or to their substitutes. */
+  private List<ReplicaSender> listReplicaSenders(int bucket) {
+    return target.replicaMap().getReplicas(bucket).stream()
+        .map(owner::openSender)
+        .map(sender -> sender.findSubstituteId(bucket).map(owner::openSender).orElse(sender))
+        .toList();
+  }
+
   private boolean hasWorkingReplica(int bucket) {
-    for (String nodeId : target.replicaMap().getReplicas(bucket)) {
-      ReplicaSender sender = owner.openSender(nodeId);
-      if (sender.findSubstituteId(bucket).map(owner::openSender).orElse(sender).getFailure()
-          == null) {
-        return true;
-      }
-    }
-    return false;
+    return listReplicaSenders(bucket).stream().anyMatch(sender -> sender.getFailure() == null);
   }
 
   private Map<String, String> listFailures() {
@@ -321,9 +323,7 @@ public final class LoadWriter implements BatchSink {
 
     @Override
     public void acceptUndeliveredBatch(BatchEntry entry) {
-      if (!hasWorkingReplica(entry.bucket() % bucketRowCounts.length)) {
-        fallbacks.sendBatch(entry);
-      }
+      fallbacks.sendBatch(entry, listReplicaSenders(entry.bucket() % bucketRowCounts.length));
     }
 
     @Override

@@ -76,6 +76,15 @@ public final class ReplicaSender {
     return failure;
   }
 
+  String getNodeId() {
+    return nodeId;
+  }
+
+  /** Tests whether the worker answers and accepts rows, also after a failure. */
+  CompletableFuture<?> sendProbe() {
+    return transport.call(nodeId, request, Reply.NO_PAYLOAD, account);
+  }
+
   Optional<String> findSubstituteId(int bucket) {
     return Optional.ofNullable(substituteIds.get(bucket));
   }
@@ -142,7 +151,7 @@ public final class ReplicaSender {
       return;
     }
     try {
-      PeerCalls.await(inFlight, () -> transport.call(nodeId, request, Reply.NO_PAYLOAD, account));
+      PeerCalls.await(inFlight, this::sendProbe);
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
       recordFailure(e);

@@ -16,6 +16,7 @@ import dev.trivet.storage.table.StorageMessages.SealLoad;
 import dev.trivet.storage.table.StorageMessages.SealedSections;
 import dev.trivet.storage.write.StagedRowTransfer.GetSubstitutes;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
  * Seals a bucket whose batches no single worker has, or has the space for. It fetches the union of
  * the batches that the replicas and the {@link FallbackRouter fallbacks} have staged. A writer and
  * a sequence number identify a batch, so the row count of the union proves that it is complete.
+ * Before the seal, it likewise fetches the batches that a failure has left with one copy.
  */
 public final class StagedRowMerger {
   private static final Logger LOG = LoggerFactory.getLogger(StagedRowMerger.class);
@@ -50,6 +52,14 @@ public final class StagedRowMerger {
 
   /** The domains are not exact if a bucket was already sealed. */
   public record MergedSections(SealedSections sealed, boolean hasExactDomains) {}
+
+  /** The first of {@code targetIds} that lacks a batch makes its second copy. */
+  public record BucketCopy(int bucket, List<BatchSource> sources, List<String> targetIds) {}
+
+  /** Stages second copies as a fallback does. Returns whether all sources have answered. */
+  @MessageId("storage.copy_staged_batches")
+  public record CopyStagedBatches(long loadId, int bucketCount, List<BucketCopy> copies)
+      implements Request<Boolean> {}
 
   record BatchId(long writerId, int sequence, int length) {
     static BatchId identifyBatch(StagedBatch batch) {
@@ -89,6 +99,7 @@ public final class StagedRowMerger {
     transport.register(
         MergeStagedRows.class,
         request -> sealer.runClientSeal(request.seal.loadId(), () -> sealUnion(request)));
+    transport.register(CopyStagedBatches.class, this::copyBatches);
     transport.register(
         ListStagedBatches.class,
         request ->
@@ -114,6 +125,7 @@ public final class StagedRowMerger {
   private MergedSections sealUnion(MergeStagedRows request) {
     SealLoad seal = request.seal;
     StagedLoad _ = staging.reopenLoad(seal.loadId());
+    BatchFetcher fetcher = new BatchFetcher(seal.loadId());
     boolean hasExactDomains = true;
     for (int index = 0; index < seal.buckets().length; index++) {
       int bucket = seal.buckets()[index];
@@ -121,7 +133,7 @@ public final class StagedRowMerger {
         hasExactDomains = false;
       } else {
         fetchUnion(
-            seal.loadId(),
+            fetcher,
             bucket,
             request.sourcesByBucket.getOrDefault(bucket, List.of()),
             seal.rowCounts()[index]);
@@ -134,12 +146,17 @@ public final class StagedRowMerger {
   }
 
   private void fetchUnion(
-      long loadId, int bucket, List<BatchSource> sources, long expectedRowCount) {
+      BatchFetcher fetcher, int bucket, List<BatchSource> sources, long expectedRowCount) {
+    long loadId = fetcher.loadId;
     Map<BatchId, Integer> rowCounts = new HashMap<>();
     listBatches(loadId, bucket)
         .forEach(batch -> rowCounts.put(BatchId.identifyBatch(batch), batch.summary.rowCount()));
-    for (BatchSource source : sources) {
-      fetchMissingBatches(loadId, bucket, source, rowCounts);
+    Comparator<BatchSource> localFirst =
+        Comparator.comparing(source -> !source.nodeId.equals(transport.getNodeId()));
+    for (BatchSource source : sources.stream().sorted(localFirst).toList()) {
+      List<BatchId> missingIds =
+          fetcher.listBatchIds(source).stream().filter(id -> !rowCounts.containsKey(id)).toList();
+      rowCounts.putAll(fetcher.fetchBatches(source, missingIds, bucket));
     }
     // The seal's own count would include a duplicate from a message that arrives late.
     long rowCount = rowCounts.values().stream().mapToLong(Integer::longValue).sum();
@@ -151,49 +168,34 @@ public final class StagedRowMerger {
     }
   }
 
-  /** Adds the fetched batches to {@code rowCounts}. A failure of {@code source} ends the fetch. */
-  private void fetchMissingBatches(
-      long loadId, int bucket, BatchSource source, Map<BatchId, Integer> rowCounts) {
-    Reply<List<BatchId>> listing =
-        callSource(loadId, source, new ListStagedBatches(loadId, source.stagedBucket));
-    if (listing == null) {
-      return;
-    }
-    List<BatchId> missingIds =
-        listing.response().stream().distinct().filter(id -> !rowCounts.containsKey(id)).toList();
-    int replyBytes = StagedRowTransfer.getReplyBytes(disks);
-    for (List<BatchId> batchIds : Groups.cutByWeight(missingIds, BatchId::length, replyBytes)) {
-      Reply<Void> reply =
-          callSource(loadId, source, new ReadStagedBatches(loadId, source.stagedBucket, batchIds));
-      if (reply == null) {
-        return;
+  private boolean copyBatches(CopyStagedBatches request) {
+    BatchFetcher fetcher = new BatchFetcher(request.loadId);
+    for (BucketCopy copy : request.copies) {
+      Map<BatchSource, List<BatchId>> listings = new HashMap<>();
+      Map<BatchId, String> holderIds = new HashMap<>();
+      Set<BatchId> duplicatedIds = new HashSet<>();
+      for (BatchSource source : copy.sources) {
+        List<BatchId> batchIds = fetcher.listBatchIds(source);
+        listings.put(source, batchIds);
+        batchIds.stream()
+            .filter(id -> !holderIds.computeIfAbsent(id, _ -> source.nodeId).equals(source.nodeId))
+            .forEach(duplicatedIds::add);
       }
-      for (ByteInput input = new ByteInput(reply.payload(), 0);
-          input.getPosition() < reply.payload().length; ) {
-        long writerId = input.readSignedVarLong();
-        BatchEntry entry = BatchEntry.read(input);
-        BatchId id = new BatchId(writerId, entry.sequence(), entry.bytes().length);
-        if (rowCounts.putIfAbsent(id, entry.summary().rowCount()) == null) {
-          staging.addEntry(
-              loadId,
-              writerId,
-              new BatchEntry(bucket, entry.sequence(), entry.summary(), entry.bytes()));
-        }
-      }
+      listings.forEach(
+          (source, batchIds) -> {
+            if (copy.targetIds.stream()
+                .filter(nodeId -> !nodeId.equals(source.nodeId))
+                .limit(1)
+                .anyMatch(transport.getNodeId()::equals)) {
+              var _ =
+                  fetcher.fetchBatches(
+                      source,
+                      batchIds.stream().filter(duplicatedIds::add).toList(),
+                      copy.bucket + request.bucketCount);
+            }
+          });
     }
-  }
-
-  /** Returns null if {@code source} fails, because another one may have the same batches. */
-  private <R> @Nullable Reply<R> callSource(long loadId, BatchSource source, Request<R> request) {
-    try {
-      return PeerCalls.await(
-          transport.call(source.nodeId, request, Reply.NO_PAYLOAD, account),
-          () -> transport.call(source.nodeId, new GetSubstitutes(loadId)));
-    } catch (TrivetException error) {
-      PeerCalls.checkNotCanceled(error);
-      LOG.warn("could not fetch load {} from {}: {}", loadId, source.nodeId, error.getMessage());
-      return null;
-    }
+    return fetcher.failedIds.isEmpty();
   }
 
   private List<StagedBatch> listBatches(long loadId, int stagedBucket) {
@@ -210,5 +212,65 @@ public final class StagedRowMerger {
     return Reply.ofPayload(
         StagedRowTransfer.encodeBatches(
             staging.openLoad(request.loadId), request.stagedBucket, batches));
+  }
+
+  /** Omits a source after its first failure, because another one may have the same batches. */
+  private final class BatchFetcher {
+    private final long loadId;
+    private final Set<String> failedIds = new HashSet<>();
+
+    BatchFetcher(long loadId) {
+      this.loadId = loadId;
+    }
+
+    /** Returns each id once. */
+    List<BatchId> listBatchIds(BatchSource source) {
+      Reply<List<BatchId>> reply =
+          callSource(source, new ListStagedBatches(loadId, source.stagedBucket));
+      return reply == null ? List.of() : reply.response().stream().distinct().toList();
+    }
+
+    /** Stages the batches under {@code stagedBucket}, and returns the row count of each. */
+    Map<BatchId, Integer> fetchBatches(
+        BatchSource source, List<BatchId> batchIds, int stagedBucket) {
+      Map<BatchId, Integer> rowCounts = new HashMap<>();
+      int replyBytes = StagedRowTransfer.getReplyBytes(disks);
+      for (List<BatchId> group : Groups.cutByWeight(batchIds, BatchId::length, replyBytes)) {
+        Reply<Void> reply =
+            callSource(source, new ReadStagedBatches(loadId, source.stagedBucket, group));
+        if (reply == null) {
+          break;
+        }
+        for (ByteInput input = new ByteInput(reply.payload(), 0);
+            input.getPosition() < reply.payload().length; ) {
+          long writerId = input.readSignedVarLong();
+          BatchEntry entry = BatchEntry.read(input);
+          BatchId id = new BatchId(writerId, entry.sequence(), entry.bytes().length);
+          if (rowCounts.putIfAbsent(id, entry.summary().rowCount()) == null) {
+            staging.addEntry(
+                loadId,
+                writerId,
+                new BatchEntry(stagedBucket, entry.sequence(), entry.summary(), entry.bytes()));
+          }
+        }
+      }
+      return rowCounts;
+    }
+
+    private <R> @Nullable Reply<R> callSource(BatchSource source, Request<R> request) {
+      if (failedIds.contains(source.nodeId)) {
+        return null;
+      }
+      try {
+        return PeerCalls.await(
+            transport.call(source.nodeId, request, Reply.NO_PAYLOAD, account),
+            () -> transport.call(source.nodeId, new GetSubstitutes(loadId)));
+      } catch (TrivetException error) {
+        PeerCalls.checkNotCanceled(error);
+        LOG.warn("could not fetch load {} from {}: {}", loadId, source.nodeId, error.getMessage());
+        failedIds.add(source.nodeId);
+        return null;
+      }
+    }
   }
 }

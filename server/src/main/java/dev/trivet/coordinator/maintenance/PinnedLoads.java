@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
  *
  * @param latestLoads those of {@code loads} whose maps a coordinator gives to its next statement
  * @param unsealedMapIds the maps of the loads that still take rows
+ * @param unreplacedWorkers by load id, the workers whose failure has left staged rows with one copy
  * @param coordinatorIds the coordinators that have reported loads to the leader
  * @param silentIds the coordinators that have not answered, although they may still commit a load
  */
@@ -35,6 +36,7 @@ record PinnedLoads(
     Set<PinnedLoad> loads,
     Set<PinnedLoad> latestLoads,
     Set<Long> unsealedMapIds,
+    Map<Long, Set<String>> unreplacedWorkers,
     Map<Long, ReplicaMap> replicaMaps,
     Set<String> coordinatorIds,
     Set<String> silentIds) {
@@ -46,6 +48,7 @@ record PinnedLoads(
         new HashSet<>(),
         new HashSet<>(),
         new HashSet<>(),
+        new HashMap<>(),
         new HashMap<>(),
         new HashSet<>(),
         new HashSet<>());
@@ -75,6 +78,7 @@ record PinnedLoads(
         pinned.unsealedMapIds.add(open.replicaMap().id());
       }
     }
+    pinned.unreplacedWorkers.putAll(transactions.findUnreplacedWorkers());
     return pinned;
   }
 
@@ -82,6 +86,7 @@ record PinnedLoads(
     loads.addAll(other.loads);
     latestLoads.addAll(other.latestLoads);
     unsealedMapIds.addAll(other.unsealedMapIds);
+    unreplacedWorkers.putAll(other.unreplacedWorkers);
     replicaMaps.putAll(other.replicaMaps);
     if (!other.loads.isEmpty()) {
       coordinatorIds.add(coordinatorId);
@@ -135,8 +140,7 @@ record PinnedLoads(
 
   /**
    * Returns the workers that get a copy when a load is sealed, because it writes both replicas to
-   * one other failure domain. Unsealed rows cannot be copied, so that domain must not stop before
-   * then.
+   * one other failure domain. That domain must not stop before then.
    */
   Set<String> findPendingCopyTargets(DomainSeparation separation) {
     return unsealedMapIds.stream()

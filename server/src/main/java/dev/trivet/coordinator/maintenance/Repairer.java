@@ -232,6 +232,8 @@ final class Repairer {
     laggingIds.addAll(
         pinned.findPendingCopyTargets(
             new DomainSeparation(snapshot.getPlacement(), inventory.nodesById())));
+    loadIds.addAll(pinned.unreplacedWorkers().keySet());
+    pinned.unreplacedWorkers().values().forEach(laggingIds::addAll);
     laggingIds.addAll(pinned.findUnverifiedWorkers(snapshot.getPlacement(), workers));
     laggingSinceNanos.keySet().retainAll(laggingIds);
     laggingIds.forEach(nodeId -> laggingSinceNanos.putIfAbsent(nodeId, clock.getNanoTime()));

@@ -33,6 +33,7 @@ public final class Load {
   private final LoadRecord record;
   private final Placement placement;
   private LoadReplicas replicas;
+  private StagedRowReplicator replicator;
   private @Nullable StoredLoad storedLoad;
 
   Load(Transactions transactions, LoadDefinition definition, Placement placement) {
@@ -48,6 +49,7 @@ public final class Load {
             () -> chooseNodes(transactions.getMembership().getAvoidedIds()));
     record = transactions.registerLoad(table, definition.label(), false, definition.isDeletion());
     replicas = createReplicas(nodeIds);
+    replicator = transactions.createReplicator(placement, replicas.getTarget());
   }
 
   /**
@@ -73,6 +75,7 @@ public final class Load {
       return false;
     }
     replicas = createReplicas(nodeIds);
+    replicator = transactions.createReplicator(placement, getTarget());
     return true;
   }
 
@@ -135,15 +138,19 @@ public final class Load {
     if (isStaged()) {
       throw new IllegalStateException("load " + record.loadId() + " is already finished");
     }
-    replicas.sealRows(summary);
-    new RestartWaiter(transactions.getMembership(), diagnoser, getTarget().replicaMap().nodeIds())
-        .runWithRetries(
-            () ->
-                updateCopies(
-                    () -> {
-                      replicas.recoverSections(summary, getLocalPlacement());
-                      replicas.restoreCopies(getLocalPlacement());
-                    }));
+    replicator.stopCopying();
+    try {
+      replicas.sealRows(summary);
+      new RestartWaiter(transactions.getMembership(), diagnoser, getTarget().replicaMap().nodeIds())
+          .runWithRetries(
+              () ->
+                  updateCopies(
+                      () ->
+                          replicas.completeSections(
+                              summary, getLocalPlacement(), replicator.hasSeenFailure())));
+    } finally {
+      replicator.close();
+    }
   }
 
   /** The second step of {@link #finish}. */

@@ -9,6 +9,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.io.Futures;
 import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.table.BucketSet;
@@ -209,18 +210,48 @@ public final class LoadReplicas {
   }
 
   /**
-   * Seals the buckets that none of their replicas has sealed, if the workers together have their
-   * rows. Otherwise {@link #restoreCopies} reports the failure.
+   * After {@link #sealRows}, brings each section onto two workers, or throws.
+   *
+   * @param hasSpareRows whether a worker has failed since the load began, so that other workers may
+   *     have staged copies. They replace a section whose only holder fails before it is copied.
    */
-  void recoverSections(WriteSummary summary, Placement currentPlacement) {
-    awaitNeededSeals();
-    if (listUnsealedBuckets().isEmpty()
-        || !failures.values().stream().allMatch(SectionRecovery::isRecoverable)) {
-      return;
-    }
+  void completeSections(WriteSummary summary, Placement currentPlacement, boolean hasSpareRows) {
     SectionRecovery recovery =
         new SectionRecovery(transport, membership, target, summary.bucketRowCounts());
     Placement placement = currentPlacement.withCoarserBuckets(replicas.size());
+    // If disks are full, the copies of the sections need the space of the staged rows.
+    boolean keepsRows =
+        hasSpareRows && membership.getDegradedIds().containsAll(membership.getAvoidedIds());
+    for (int round = 1; ; round++) {
+      if (recoverSections(recovery, placement) && !keepsRows) {
+        recovery.discardStagedRows(abandonedSeals.keySet());
+      }
+      List<Integer> lostBuckets = listUnsealedBuckets();
+      try {
+        restoreCopies(currentPlacement);
+        break;
+      } catch (TrivetException error) {
+        Futures.checkInterrupted();
+        if (round == MAX_COPY_ROUNDS || !lostBuckets.isEmpty() || listUnsealedBuckets().isEmpty()) {
+          throw error;
+        }
+      }
+    }
+    if (keepsRows) {
+      recovery.startDiscard(abandonedSeals.keySet());
+    }
+  }
+
+  /**
+   * Seals the buckets that have no section on a worker that is up, if the workers together have
+   * their rows, and returns whether it did. Otherwise {@link #restoreCopies} reports the failure.
+   */
+  private boolean recoverSections(SectionRecovery recovery, Placement placement) {
+    awaitNeededSeals();
+    if (listUnsealedBuckets().isEmpty()
+        || !failures.values().stream().allMatch(SectionRecovery::isRecoverable)) {
+      return false;
+    }
     boolean hasRowsWithoutSpace = false;
     for (int round = 0; round < MAX_COPY_ROUNDS; round++) {
       Map<String, Long> incarnations = getIncarnations(membership);
@@ -244,23 +275,28 @@ public final class LoadReplicas {
                 recordSections(nodeId, incarnations, reply.sealed());
               });
       if (listUnsealedBuckets().isEmpty()) {
-        recovery.discardStagedRows(abandonedSeals.keySet());
-        return;
+        return true;
       }
-      if (replies.errors().isEmpty()) {
+      if (replies.errors().isEmpty() && replies.responses().isEmpty()) {
         break;
       }
       hasRowsWithoutSpace =
-          replies.errors().values().stream().noneMatch(Retry.ON_SAME_REPLICA::appliesTo);
+          !replies.errors().isEmpty()
+              && replies.errors().values().stream().noneMatch(Retry.ON_SAME_REPLICA::appliesTo);
     }
     if (hasRowsWithoutSpace) {
       // A retry of the load would not help.
       failures.values().removeIf(Retry.ON_SAME_REPLICA::appliesTo);
     }
+    return false;
   }
 
+  /** Includes the buckets whose sections are only on workers that are down. */
   private List<Integer> listUnsealedBuckets() {
-    return holders.keySet().stream().filter(bucket -> !sections.containsKey(bucket)).toList();
+    Map<String, Long> incarnations = getIncarnations(membership);
+    return holders.keySet().stream()
+        .filter(bucket -> getSources(bucket, incarnations).isEmpty())
+        .toList();
   }
 
   /** Returns the running workers that have failed to write, and not just to be reached. */
@@ -406,12 +442,8 @@ public final class LoadReplicas {
 
   /** Waits for the abandoned seals after all, if a section has lost its other holder. */
   private void awaitNeededSeals() {
-    if (abandonedSeals.isEmpty()) {
-      return;
-    }
-    Map<String, Long> incarnations = getIncarnations(membership);
-    if (holders.keySet().stream().anyMatch(bucket -> getSources(bucket, incarnations).isEmpty())) {
-      callWorkers(abandonedSeals, incarnations, (_, _) -> false);
+    if (!abandonedSeals.isEmpty() && !listUnsealedBuckets().isEmpty()) {
+      callWorkers(abandonedSeals, getIncarnations(membership), (_, _) -> false);
       abandonedSeals.clear();
     }
   }

@@ -5,6 +5,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.Membership;
 import dev.trivet.coordinator.membership.WorkerReplies;
+import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.table.StorageMessages.SealLoad;
@@ -12,10 +13,8 @@ import dev.trivet.storage.table.StorageMessages.SectionSummary;
 import dev.trivet.storage.write.LoadTarget;
 import dev.trivet.storage.write.StagedRowMerger;
 import dev.trivet.storage.write.StagedRowMerger.BatchSource;
-import dev.trivet.storage.write.StagedRowMerger.ListStagedBuckets;
 import dev.trivet.storage.write.StagedRowMerger.MergeStagedRows;
 import dev.trivet.storage.write.StagedRowMerger.MergedSections;
-import dev.trivet.storage.write.StagedRowMerger.StagedBuckets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,12 +23,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /**
  * Finds the staged rows of buckets that no replica has sealed, and has one worker seal each through
  * {@link StagedRowMerger}.
  */
 final class SectionRecovery {
+  /** A fetched row is read, sent and spilled before it is sealed. */
+  private static final int FETCH_WEIGHT = 3;
+
   private final Transport transport;
   private final Membership membership;
   private final LoadTarget target;
@@ -53,14 +56,17 @@ final class SectionRecovery {
    * candidate, or too few rows on the workers that are up.
    */
   WorkerReplies<MergedSections> sealBuckets(Map<Integer, List<String>> candidatesByBucket) {
-    Map<String, StagedBuckets> inventories = listInventories(candidatesByBucket.keySet());
+    StagingInventory inventory =
+        StagingInventory.fetchInventory(transport, membership, target, candidatesByBucket.keySet());
     Map<String, Map<Integer, List<BatchSource>>> sourcesByNode = new HashMap<>();
+    Map<String, Long> workByNode = new HashMap<>();
     for (Map.Entry<Integer, List<String>> entry : candidatesByBucket.entrySet()) {
       int bucket = entry.getKey();
-      Map<BatchSource, Long> sources = findSources(bucket, inventories);
+      Map<BatchSource, Long> sources = inventory.findSources(bucket);
       Optional<String> nodeId =
-          findSealedHolder(bucket, inventories)
-              .or(() -> chooseCandidate(bucket, entry.getValue(), sources));
+          inventory
+              .findSealedHolder(bucket)
+              .or(() -> chooseCandidate(bucket, entry.getValue(), sources, workByNode));
       if (nodeId.isEmpty()) {
         return new WorkerReplies<>(Map.of(), Map.of());
       }
@@ -82,57 +88,49 @@ final class SectionRecovery {
   /** Frees the staged rows of all workers but {@code sealingIds}, and the space for the copies. */
   void discardStagedRows(Set<String> sealingIds) {
     Map<String, DiscardStagedRows> requests = new HashMap<>();
-    membership
-        .getUpWorkers()
-        .forEach(
-            worker ->
-                requests.put(worker.getNodeId(), new DiscardStagedRows(List.of(target.loadId()))));
-    requests.keySet().removeAll(sealingIds);
+    listOtherWorkers(sealingIds).forEach(nodeId -> requests.put(nodeId, createDiscardRequest()));
     var _ = WorkerReplies.callWorkers(transport, membership, requests);
   }
 
-  private Map<String, StagedBuckets> listInventories(Set<Integer> buckets) {
-    ListStagedBuckets request =
-        new ListStagedBuckets(
-            target.loadId(), buckets.stream().mapToInt(Integer::intValue).toArray());
-    Map<String, ListStagedBuckets> requests = new HashMap<>();
-    membership.getUpWorkers().forEach(worker -> requests.put(worker.getNodeId(), request));
-    return WorkerReplies.callWorkers(transport, membership, requests).responses();
+  /** Like {@link #discardStagedRows}, but waits for no worker. */
+  void startDiscard(Set<String> sealingIds) {
+    var _ = transport.callAll(listOtherWorkers(sealingIds), createDiscardRequest());
   }
 
-  /** Returns the row count of each source. */
-  private Map<BatchSource, Long> findSources(int bucket, Map<String, StagedBuckets> inventories) {
-    Map<BatchSource, Long> sources = new HashMap<>();
-    inventories.forEach(
-        (nodeId, inventory) -> {
-          for (int stagedBucket : new int[] {bucket, bucket + rowCounts.length}) {
-            Long rowCount = inventory.rowCounts().get(stagedBucket);
-            if (rowCount != null) {
-              sources.put(new BatchSource(nodeId, stagedBucket), rowCount);
-            }
-          }
-        });
-    return sources;
+  private List<String> listOtherWorkers(Set<String> excludedIds) {
+    return membership.getUpWorkers().stream()
+        .map(WorkerStatus::getNodeId)
+        .filter(nodeId -> !excludedIds.contains(nodeId))
+        .toList();
   }
 
-  /** A seal that has failed may have written some buckets, and has then freed their staged rows. */
-  private static Optional<String> findSealedHolder(
-      int bucket, Map<String, StagedBuckets> inventories) {
-    return inventories.entrySet().stream()
-        .filter(entry -> entry.getValue().sealedBuckets().contains(bucket))
-        .map(Map.Entry::getKey)
-        .findFirst();
+  private DiscardStagedRows createDiscardRequest() {
+    return new DiscardStagedRows(List.of(target.loadId()));
   }
 
-  /** Returns the candidate that has to fetch the fewest rows. */
+  /**
+   * Returns the candidate that would have the least work, and adds it to {@code workByNode}: the
+   * rows that it seals, and those that it has to fetch.
+   */
   private Optional<String> chooseCandidate(
-      int bucket, List<String> candidateIds, Map<BatchSource, Long> sources) {
-    return sources.values().stream().mapToLong(Long::longValue).sum() < rowCounts[bucket]
-        ? Optional.empty()
-        : candidateIds.stream()
-            .max(
-                Comparator.comparingLong(
-                    nodeId -> sources.getOrDefault(new BatchSource(nodeId, bucket), 0L)));
+      int bucket,
+      List<String> candidateIds,
+      Map<BatchSource, Long> sources,
+      Map<String, Long> workByNode) {
+    long rowCount = rowCounts[bucket];
+    Map<String, Long> stagedCounts = new HashMap<>();
+    sources.forEach((source, count) -> stagedCounts.merge(source.nodeId(), count, Long::sum));
+    if (stagedCounts.values().stream().mapToLong(Long::longValue).sum() < rowCount) {
+      return Optional.empty();
+    }
+    ToLongFunction<String> getWork =
+        nodeId ->
+            workByNode.getOrDefault(nodeId, 0L)
+                + rowCount
+                + FETCH_WEIGHT * Math.max(0, rowCount - stagedCounts.getOrDefault(nodeId, 0L));
+    Optional<String> chosenId = candidateIds.stream().min(Comparator.comparingLong(getWork));
+    chosenId.ifPresent(nodeId -> workByNode.put(nodeId, getWork.applyAsLong(nodeId)));
+    return chosenId;
   }
 
   private MergeStagedRows createRequest(Map<Integer, List<BatchSource>> sourcesByBucket) {

@@ -5,6 +5,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -16,9 +17,12 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.write.LoadTarget;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -42,10 +46,12 @@ public final class Transactions {
   private final FailureDiagnoser diagnoser;
   private final Transport transport;
   private final Clock clock;
+  private final Duration failureTimeout;
   private final CommitWitnesses witnesses;
   private final LastReplicaMaps lastReplicaMaps;
   private final Set<Long> activeLoadIds = ConcurrentHashMap.newKeySet();
   private final Map<Long, LoadReplicas> openLoads = new ConcurrentHashMap<>();
+  private final Map<Long, StagedRowReplicator> replicators = new ConcurrentHashMap<>();
   private final Map<Long, Set<Long>> addressedLoadIds = new ConcurrentHashMap<>();
   private final Map<Long, Set<Long>> candidateLoadIds = new ConcurrentHashMap<>();
   private final Set<CatalogSnapshot> statementSnapshots = ConcurrentHashMap.newKeySet();
@@ -61,7 +67,14 @@ public final class Transactions {
     clock = node.getClock();
     witnesses = new CommitWitnesses(node, catalog, membership);
     lastReplicaMaps = new LastReplicaMaps(catalog, openLoads.keySet());
-    long graceNanos = node.getConfig().timing().failureTimeout().toNanos();
+    failureTimeout = node.getConfig().timing().failureTimeout();
+    var _ =
+        membership.addFailureListener(
+            worker ->
+                replicators
+                    .values()
+                    .forEach(replicator -> replicator.recordFailure(worker.getNodeId())));
+    long graceNanos = failureTimeout.toNanos();
     var _ = membership.addDegradationListener(worker -> scheduleStopOfStaging(worker, graceNanos));
   }
 
@@ -136,6 +149,7 @@ public final class Transactions {
   public void releaseLoad(long loadId) {
     activeLoadIds.remove(loadId);
     openLoads.remove(loadId);
+    Optional.ofNullable(replicators.remove(loadId)).ifPresent(StagedRowReplicator::close);
     addressedLoadIds.remove(loadId);
     candidateLoadIds.remove(loadId);
   }
@@ -191,6 +205,23 @@ public final class Transactions {
   /** Returns the loads of this coordinator's open transactions. */
   public List<LoadReplicas.OpenLoad> listOpenLoads() {
     return openLoads.values().stream().map(LoadReplicas::getOpenLoad).toList();
+  }
+
+  /** Returns, by load id, the workers whose failure has left staged rows with one copy. */
+  public Map<Long, Set<String>> findUnreplacedWorkers() {
+    Map<Long, Set<String>> nodeIdsByLoad = new HashMap<>();
+    replicators.forEach(
+        (loadId, replicator) -> nodeIdsByLoad.put(loadId, replicator.getPendingIds()));
+    nodeIdsByLoad.values().removeIf(Set::isEmpty);
+    return nodeIdsByLoad;
+  }
+
+  /** Replaces the load's replicator by one that learns of failures until the load is released. */
+  StagedRowReplicator createReplicator(Placement placement, LoadTarget target) {
+    StagedRowReplicator created = new StagedRowReplicator(this, placement, target);
+    Optional.ofNullable(replicators.put(target.loadId(), created))
+        .ifPresent(StagedRowReplicator::close);
+    return created;
   }
 
   /** Lists the load in {@link #listOpenLoads} until it is released. */
@@ -280,6 +311,10 @@ public final class Transactions {
 
   FailureDiagnoser getDiagnoser() {
     return diagnoser;
+  }
+
+  Duration getFailureTimeout() {
+    return failureTimeout;
   }
 
   Transport getTransport() {
