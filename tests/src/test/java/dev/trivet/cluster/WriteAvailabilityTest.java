@@ -12,28 +12,44 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
-import dev.trivet.knownbugs.ExpectedFailure;
+import dev.trivet.io.network.NetworkFault;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.QueryMessages.LoadOutput;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.backup.BackupMessages.RestoreRows;
+import dev.trivet.storage.write.AbandonWorker;
+import dev.trivet.storage.write.AppendPermits.AcquirePermit;
+import dev.trivet.storage.write.AppendRows;
 import dev.trivet.storage.write.LoadWriter;
+import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A worker's failure fails and stalls no write. */
 class WriteAvailabilityTest extends LoadFixture {
   private static final String VICTIM = "worker-1";
   private static final String CREATE_SOURCE =
       "CREATE TABLE source AS SELECT i AS id, md5(i::text) AS code FROM generate_series(1, 100000) i";
+
+  private final CompletableFuture<Void> thaw = new CompletableFuture<>();
+
+  @AfterEach
+  void thawVictim() {
+    thaw.complete(null);
+  }
 
   /** Bug 2220. The statement timeout only ends a failing run. */
   @Test
@@ -148,25 +164,59 @@ class WriteAvailabilityTest extends LoadFixture {
     }
   }
 
-  /** The writer is that of {@code trivet load}, which has no failure check. */
+  /** Bug 2781. Without the remote check, the failure is "no reply within 8000 ms". */
   @Test
-  void clientWriterOmitsAFailedWorkerWithoutATimeout() {
+  void remoteWriterOmitsAFailedWorkerWithoutATimeout() {
     startClusterWithTable(InProcessOptions.ofWorkers(3));
     try (Transaction transaction = beginTransaction(COORDINATOR)) {
       Load load = transaction.beginLoad(tableId, null);
-      LoadWriter writer =
-          LoadWriter.createForClient(
-              cluster.getNode(COORDINATOR).getTransport(), load.getTarget(), 1 << 20);
+      Transport transport = cluster.getNode("worker-0").getTransport();
+      LoadWriter writer = LoadWriter.createForClient(transport, load.getTarget(), 1 << 20);
+      writer.setRemoteFailureCheck(
+          nodeId ->
+              new AbandonWorker(load.getTarget().loadId(), nodeId)
+                  .askCoordinator(transport, COORDINATOR));
       writer.accept(new Batch(ROWS_PER_LOAD, new LongVector(getRows(0), null)));
-      cluster.partitionNodes(Set.of(VICTIM));
-      waitUntil("the worker has failed", () -> !getMembership().isUp(VICTIM));
+      freezeVictim();
       writer.finish();
-      ExpectedFailure.assertBugShows(
-          2781,
-          "no reply within|is unreachable: ",
-          () ->
-              assertThat(writer.getSummary().failedNodes())
-                  .containsEntry(VICTIM, "node worker-1 is unreachable"));
+      assertThat(writer.getSummary().failedNodes())
+          .isEqualTo(Map.of(VICTIM, "node worker-1 is unreachable"));
+      load.finish(writer.getSummary());
+      transaction.commit();
+    }
+    assertLoads(0);
+  }
+
+  /** Bug 2781. The workers that still write must not hold the restore's next attempt. */
+  @Test
+  void restoreAsksItsCoordinatorAboutASilentWorker(@TempDir Path backupDirectory)
+      throws SQLException {
+    startCluster(1, 3);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE TABLE source AS SELECT id FROM generate_series(1, 1000) id");
+      client.execute("CALL trivet.backup('%s')".formatted(backupDirectory));
+      client.execute("DROP TABLE source");
+      Set<String> askedIds = ConcurrentHashMap.newKeySet();
+      cluster
+          .getNode(COORDINATOR)
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request instanceof AbandonWorker question) {
+                  askedIds.add(question.nodeId());
+                }
+              });
+      FutureTask<Boolean> freeze = new FutureTask<>(this::freezeVictim, true);
+      interceptRequests(
+          request -> {
+            if (request instanceof RestoreRows) {
+              freeze.run();
+              Futures.await(freeze);
+            }
+          });
+      client.execute("CALL trivet.restore('%s')".formatted(backupDirectory));
+      client.assertRows("SELECT count(*), sum(id) FROM source", "1000|500500");
+      assertThat(askedIds).contains(VICTIM);
     }
   }
 
@@ -187,6 +237,22 @@ class WriteAvailabilityTest extends LoadFixture {
       client.execute("INSERT INTO target SELECT id FROM generate_series(1, 100000) id");
       client.assertRows("SELECT count(*), sum(id) FROM target", "100000|5000050000");
     }
+  }
+
+  /** The victim answers no writer, and is declared failed. */
+  private void freezeVictim() {
+    cluster
+        .getNode(VICTIM)
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof AppendRows || request instanceof AcquirePermit) {
+                Futures.await(thaw.copy());
+              }
+            });
+    cluster.setNetworkFault(VICTIM, NetworkFault.ofPartition(Set.of(COORDINATOR)));
+    cluster.setNetworkFault(COORDINATOR, NetworkFault.ofPartition(Set.of(VICTIM)));
+    waitUntil("the worker has failed", () -> !getMembership().isUp(VICTIM));
   }
 
   private void interceptRequests(Consumer<Object> interceptor) {

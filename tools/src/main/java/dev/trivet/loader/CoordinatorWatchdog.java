@@ -59,6 +59,11 @@ final class CoordinatorWatchdog {
     }
   }
 
+  /** Returns the URL of only the watched coordinator, with a timeout for every wait. */
+  SqlUrl getCoordinatorUrl() {
+    return coordinatorUrl;
+  }
+
   /** Returns the result of {@code call}, or throws 08006 once the coordinator has timed out. */
   <T> T watchCall(SqlCall<T> call) throws SQLException {
     AtomicLong silentTickCount = new AtomicLong();

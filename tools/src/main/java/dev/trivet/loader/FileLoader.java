@@ -68,7 +68,11 @@ public final class FileLoader {
                   reportAbsentColumns(splits, columns, defaultIndexes, listener);
                   try {
                     return SplitWriter.writeAll(
-                        ticket.get(), description.hashScheme(), splits, request);
+                        ticket.get(),
+                        description.hashScheme(),
+                        splits,
+                        request,
+                        session.createFailureCheck(ticket.get()));
                   } catch (TrivetException error) {
                     throw session.explainWriteError(error);
                   }

@@ -110,6 +110,10 @@ final class LoadSession implements AutoCloseable {
         .map(text -> decodeRecord(text, LoadTicket.class));
   }
 
+  WorkerFailureCheck createFailureCheck(LoadTicket ticket) {
+    return new WorkerFailureCheck(watchdog.getCoordinatorUrl(), ticket.target().replicaMap());
+  }
+
   LoadDescription describeTable() throws SQLException {
     return decodeRecord(
         selectString("CALL trivet.describe_table(?)", tableName).orElseThrow(),

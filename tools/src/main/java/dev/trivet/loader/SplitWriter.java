@@ -26,7 +26,8 @@ final class SplitWriter {
       LoadTicket ticket,
       MultisetHash.@Nullable Scheme hashScheme,
       List<Split> splits,
-      LoadRequest request) {
+      LoadRequest request,
+      WorkerFailureCheck failureCheck) {
     LoadTarget target = ticket.target();
     try (SplitReader reader =
             new SplitReader(
@@ -41,7 +42,7 @@ final class SplitWriter {
           .workers()
           .forEach(worker -> transport.setAddress(worker.nodeId(), worker.toSocketAddress()));
       List<WriteSummary> summaries =
-          reader.runThreads(() -> writeSplits(reader, transport, ticket));
+          reader.runThreads(() -> writeSplits(reader, transport, ticket, failureCheck));
       return new WrittenRows(WriteSummary.mergeAll(target, summaries), reader.getChecksum());
     }
   }
@@ -59,10 +60,11 @@ final class SplitWriter {
   }
 
   private static WriteSummary writeSplits(
-      SplitReader reader, Transport transport, LoadTicket ticket) {
+      SplitReader reader, Transport transport, LoadTicket ticket, WorkerFailureCheck failureCheck) {
     LoadTarget target = ticket.target();
     LoadWriter writer =
         LoadWriter.createForClient(transport, target, LoadWriter.getClientBufferBytes(target));
+    writer.setRemoteFailureCheck(failureCheck::canOmitWorker);
     reader.drainSplits(ticket.defaults(), writer::accept);
     writer.finish();
     return writer.getSummary();

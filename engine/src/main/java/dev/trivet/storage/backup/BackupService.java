@@ -19,6 +19,7 @@ import dev.trivet.storage.repair.SectionLocation;
 import dev.trivet.storage.scan.ScanRequest;
 import dev.trivet.storage.scan.ScanResources;
 import dev.trivet.storage.scan.TableScan;
+import dev.trivet.storage.write.AbandonWorker;
 import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.util.List;
@@ -148,6 +149,10 @@ public final class BackupService {
       RestoreRows request, Queue<Integer> buckets, ExecutorService storeThreads) {
     LoadWriter writer =
         LoadWriter.createForStoredRows(transport, request.target(), sizing.getLoadBufferBytes());
+    writer.setRemoteFailureCheck(
+        nodeId ->
+            new AbandonWorker(request.target().loadId(), nodeId)
+                .askCoordinator(transport, request.transferId().coordinatorId()));
     writeMemory.runWithMemory(
         writer.getRetainedBytes(),
         () -> {

@@ -71,6 +71,7 @@ public final class LoadWriter implements BatchSink {
   private final Senders owner = new Senders();
   private final FallbackRouter fallbacks;
   private Predicate<String> tryAbandonWorker = _ -> false;
+  private Predicate<String> tryAbandonSilentWorker = _ -> false;
   private int batchCount;
   private long bufferedBytes;
   private boolean isFinished;
@@ -153,10 +154,20 @@ public final class LoadWriter implements BatchSink {
   }
 
   /**
-   * Ends the writes to a worker for which {@code check} holds before a message, without a timeout.
+   * Ends the writes to a worker for which {@code check} holds, without a timeout. It is called
+   * before each message, and as by {@link #setRemoteFailureCheck}.
    */
   public void setFailureCheck(Predicate<String> check) {
     tryAbandonWorker = check;
+    setRemoteFailureCheck(check);
+  }
+
+  /**
+   * Sets a failure check that may block. It is called on other threads, and only while a worker
+   * answers neither a message nor a probe.
+   */
+  public void setRemoteFailureCheck(Predicate<String> check) {
+    tryAbandonSilentWorker = check;
   }
 
   /** Returns the most memory that this writer holds between two batches. */
@@ -329,6 +340,11 @@ public final class LoadWriter implements BatchSink {
     @Override
     public boolean tryAbandonWorker(String nodeId) {
       return tryAbandonWorker.test(nodeId);
+    }
+
+    @Override
+    public boolean tryAbandonSilentWorker(String nodeId) {
+      return tryAbandonSilentWorker.test(nodeId);
     }
   }
 }

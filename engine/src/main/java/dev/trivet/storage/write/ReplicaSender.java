@@ -4,11 +4,14 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ByteOutput;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.message.Reply;
 import dev.trivet.io.network.Transport;
 import dev.trivet.storage.file.PeerCalls;
 import dev.trivet.storage.write.StagedRowTransfer.GetSubstitutes;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +30,8 @@ public final class ReplicaSender {
   /** One message is in flight, and the next grows by doubling. */
   static final int MESSAGE_COPY_COUNT = 3;
 
+  private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(500);
+
   /** The writer that owns a sender. */
   interface Owner {
     /** Returns the writer's sender to {@code nodeId}. */
@@ -34,6 +39,9 @@ public final class ReplicaSender {
 
     /** Returns whether {@code nodeId} has been declared failed, and the load can omit it. */
     boolean tryAbandonWorker(String nodeId);
+
+    /** Like {@link #tryAbandonWorker}, but may ask a coordinator. Any thread may call this. */
+    boolean tryAbandonSilentWorker(String nodeId);
 
     /** Takes a batch that a failed sender has no acknowledgment and no substitute for. */
     void acceptUndeliveredBatch(BatchEntry entry);
@@ -114,8 +122,7 @@ public final class ReplicaSender {
     }
     awaitReply();
     if (failure == null && owner != null && owner.tryAbandonWorker(nodeId)) {
-      recordFailure(
-          new TrivetException(SqlState.CONNECTION_FAILURE, "node " + nodeId + " is unreachable"));
+      recordFailure(createUnreachableError());
     }
     if (failure == null) {
       byte[] payload = message.toByteArray();
@@ -151,11 +158,32 @@ public final class ReplicaSender {
       return;
     }
     try {
-      PeerCalls.await(inFlight, this::sendProbe);
+      PeerCalls.await(inFlight, this::sendWatchedProbe);
     } catch (TrivetException e) {
       PeerCalls.checkNotCanceled(e);
       recordFailure(e);
     }
+  }
+
+  /** Returns a probe that also fails once the worker is declared failed. */
+  private CompletableFuture<?> sendWatchedProbe() {
+    CompletableFuture<?> probe = sendProbe();
+    if (owner != null) {
+      CompletableFuture<?> end = CompletableFuture.anyOf(probe, inFlight);
+      Thread.startVirtualThread(
+          () -> {
+            while (!Futures.awaitQuietly(List.of(end), FAILURE_CHECK_INTERVAL)) {
+              if (owner.tryAbandonSilentWorker(nodeId)) {
+                probe.completeExceptionally(createUnreachableError());
+              }
+            }
+          });
+    }
+    return probe;
+  }
+
+  private TrivetException createUnreachableError() {
+    return new TrivetException(SqlState.CONNECTION_FAILURE, "node " + nodeId + " is unreachable");
   }
 
   private void recordFailure(TrivetException error) {

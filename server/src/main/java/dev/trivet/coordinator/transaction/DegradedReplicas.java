@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,7 +60,7 @@ final class DegradedReplicas {
   /** Redirects the rows for {@code degradedId}, if each of its buckets has a substitute. */
   synchronized void stopStaging(String degradedId) {
     Set<String> stagingIds = getStagingIds();
-    if (!stagingIds.remove(degradedId) || !isReplaceable(degradedId, stagingIds)) {
+    if (!stagingIds.remove(degradedId) || !isReplaceable(degradedId, stagingIds::contains)) {
       return;
     }
     Map<Integer, String> substituteIds = new HashMap<>();
@@ -82,9 +83,12 @@ final class DegradedReplicas {
     }
   }
 
-  /** Returns whether a writer may omit {@code nodeId}, which it then reports as failed. */
+  /**
+   * Returns whether a writer may omit {@code nodeId}, which it then reports as failed. If its
+   * partners are down too, this coordinator may be the one that is cut off.
+   */
   synchronized boolean tryAbandonFailedWorker(String nodeId) {
-    if (membership.isUp(nodeId) || !isReplaceable(nodeId, getStagingIds())) {
+    if (membership.isUp(nodeId) || !isReplaceable(nodeId, membership::isUp)) {
       return false;
     }
     stagingIncarnations.remove(nodeId);
@@ -185,15 +189,15 @@ final class DegradedReplicas {
     return stagingIncarnations.getOrDefault(worker.getNodeId(), 0L) == worker.incarnation();
   }
 
-  /** Returns whether each bucket that {@code nodeId} stages is in full on one of the others. */
-  private boolean isReplaceable(String nodeId, Set<String> otherIds) {
+  /** Returns whether each bucket that {@code nodeId} stages has a usable replica. */
+  private boolean isReplaceable(String nodeId, Predicate<String> isUsable) {
     return IntStream.range(0, target.replicaMap().getBucketCount())
         .filter(
             bucket ->
                 target.replicaMap().getReplicas(bucket).contains(nodeId)
                     || isSubstitute(nodeId, bucket))
         .mapToObj(target.replicaMap()::getReplicas)
-        .allMatch(nodeIds -> nodeIds.stream().anyMatch(otherIds::contains));
+        .allMatch(nodeIds -> nodeIds.stream().anyMatch(isUsable));
   }
 
   private boolean isSubstitute(String nodeId, int bucket) {

@@ -17,6 +17,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.Node;
 import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.write.AbandonWorker;
 import dev.trivet.storage.write.LoadTarget;
 import java.time.Duration;
 import java.util.HashMap;
@@ -76,6 +77,13 @@ public final class Transactions {
                     .forEach(replicator -> replicator.recordFailure(worker.getNodeId())));
     long graceNanos = failureTimeout.toNanos();
     var _ = membership.addDegradationListener(worker -> scheduleStopOfStaging(worker, graceNanos));
+    transport.register(AbandonWorker.class, this::tryAbandonWorker);
+  }
+
+  private boolean tryAbandonWorker(AbandonWorker request) {
+    LoadReplicas replicas = openLoads.get(request.loadId());
+    return replicas != null
+        && replicas.getDegradedReplicas().tryAbandonFailedWorker(request.nodeId());
   }
 
   /**
