@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogClock;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.loader.FileLoader;
+import dev.trivet.loader.LoadRequest;
 import dev.trivet.pgwire.SqlClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -74,6 +80,21 @@ class ClockSkewTest extends LoadFixture {
 
     executeSql(COORDINATOR, "INSERT INTO sales VALUES (1)");
     assertThat(selectRows(COORDINATOR, PRESENT_ROWS)).containsExactly("1");
+  }
+
+  /** Bug 3110. */
+  @Test
+  void loaderSkipsSkewedCoordinators(@TempDir Path inputDirectory)
+      throws IOException, SQLException {
+    startClusterWithTables(3);
+    List<Path> files = List.of(Files.writeString(inputDirectory.resolve("rows.csv"), "id\n1\n"));
+    skews.put(COORDINATOR, Duration.ofDays(2));
+    var _ = FileLoader.load(LoadRequest.of(cluster.getUrl(), "sales", files));
+    assertThat(selectRows("coordinator-1", PRESENT_ROWS)).containsExactly("1");
+
+    String firstHostUrl = cluster.getUrl().replaceFirst(",[^/]*", "");
+    assertThatThrownBy(() -> FileLoader.load(LoadRequest.of(firstHostUrl, "sales", files)))
+        .hasMessageContaining("the clock of coordinator " + COORDINATOR);
   }
 
   /** Bug 2870. The coordinator cannot tell its clock being behind from the workers' being ahead. */

@@ -37,7 +37,7 @@ public final class FileLoader {
   public static LoadResult load(LoadRequest request, LoadListener listener) {
     try (HardwoodContext context = HadoopLz4Decompressor.createContext(request.threadCount())) {
       InputFiles files = InputFiles.open(request, listener, context);
-      try (LoadSession session = new LoadSession(request)) {
+      try (LoadSession session = LoadSession.openWritableSession(request)) {
         boolean isNewTable = request.createTable() && !session.hasTable();
         if (isNewTable) {
           listener.reportNotice(session.createTable(files.readUnchanged(files::inferColumns)));
@@ -93,7 +93,7 @@ public final class FileLoader {
 
   /** Throws if the login fails or the table is missing, before any input is consumed. */
   static void checkTarget(LoadRequest request) {
-    try (LoadSession session = new LoadSession(request)) {
+    try (LoadSession session = LoadSession.openWritableSession(request)) {
       if (!request.createTable() && !session.hasTable()) {
         throw new TrivetException(
             SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(request.table()));

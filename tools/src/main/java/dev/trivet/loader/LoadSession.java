@@ -52,12 +52,16 @@ final class LoadSession implements AutoCloseable {
   }
 
   LoadSession(LoadRequest request, Duration coordinatorTimeout) throws SQLException {
+    this(request, SqlUrl.parse(request.url()), coordinatorTimeout);
+  }
+
+  private LoadSession(LoadRequest request, SqlUrl url, Duration coordinatorTimeout)
+      throws SQLException {
     this.request = request;
     tableName =
         Stream.of(NAME_SEPARATOR.split(request.table(), -1))
             .map(part -> quoteName(Identifiers.parseName(part)))
             .collect(Collectors.joining("."));
-    SqlUrl url = SqlUrl.parse(request.url());
     connection = url.connect();
     try {
       watchdog = new CoordinatorWatchdog(connection, url, coordinatorTimeout);
@@ -73,6 +77,39 @@ final class LoadSession implements AutoCloseable {
     } catch (SQLException error) {
       connection.close();
       throw error;
+    }
+  }
+
+  /** Skips the coordinators that admit a login, but would refuse the commit for their clock. */
+  static LoadSession openWritableSession(LoadRequest request) throws SQLException {
+    SqlUrl url = SqlUrl.parse(request.url());
+    while (true) {
+      LoadSession session = new LoadSession(request, url, CoordinatorWatchdog.DEFAULT_TIMEOUT);
+      try {
+        session.checkClock();
+        return session;
+      } catch (SQLException error) {
+        try (session) {
+          if (!SqlState.CANNOT_CONNECT_NOW.getCode().equals(error.getSQLState())) {
+            throw error;
+          }
+          url = url.excludeHost(session.connection).orElseThrow(() -> error);
+        }
+      }
+    }
+  }
+
+  private void checkClock() throws SQLException {
+    connection.setAutoCommit(true);
+    callWithTableName("check_clock");
+    connection.setAutoCommit(false);
+  }
+
+  private void callWithTableName(String procedureName) throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement("CALL trivet." + procedureName + "(?)")) {
+      statement.setString(1, tableName);
+      boolean _ = watchdog.watchCall(statement::execute);
     }
   }
 
@@ -128,9 +165,8 @@ final class LoadSession implements AutoCloseable {
     if (writeError.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
       return writeError;
     }
-    try (PreparedStatement statement = connection.prepareStatement("CALL trivet.check_load(?)")) {
-      statement.setString(1, tableName);
-      boolean _ = watchdog.watchCall(statement::execute);
+    try {
+      callWithTableName("check_load");
       return writeError;
     } catch (SQLException error) {
       TrivetException reason = SqlUrl.translateError(error);

@@ -15,9 +15,11 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -152,7 +154,7 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
    * on all hosts of a URL, so a silent one would leave the next 1 ms.
    */
   private Connection connectToAnyHost(Properties driverProperties) throws SQLException {
-    String databasePath = jdbcUrl.substring(jdbcUrl.indexOf('/', JDBC_PREFIX.length()));
+    String databasePath = getDatabasePath();
     Iterator<CandidateHost> hosts =
         HostChooserFactory.createHostChooser(parseHosts(), HostRequirement.any, driverProperties)
             .iterator();
@@ -166,6 +168,24 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
         }
       }
     }
+  }
+
+  /** Returns this URL without the host of {@code connection}, unless no other would remain. */
+  Optional<SqlUrl> excludeHost(Connection connection) throws SQLException {
+    String databasePath = getDatabasePath();
+    String connectedUrl = connection.getMetaData().getURL();
+    String hosts =
+        Arrays.stream(parseHosts())
+            .map(HostSpec::toString)
+            .filter(host -> !connectedUrl.startsWith(JDBC_PREFIX + host + "/"))
+            .collect(Collectors.joining(","));
+    return hosts.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new SqlUrl(JDBC_PREFIX + hosts + databasePath, properties));
+  }
+
+  private String getDatabasePath() {
+    return jdbcUrl.substring(jdbcUrl.indexOf('/', JDBC_PREFIX.length()));
   }
 
   private HostSpec[] parseHosts() {

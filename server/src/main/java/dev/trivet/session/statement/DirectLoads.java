@@ -40,13 +40,15 @@ import org.jspecify.annotations.Nullable;
  * {@link WriteSummary}. {@code trivet.record_checksum(checksum)} takes the {@link RowChecksum} of a
  * labeled load, also of a skipped one, for which {@code trivet.describe_table(table)} returns a
  * {@link LoadDescription}. {@code trivet.check_load(table)} fails if the load was canceled. All
- * records travel as Base64.
+ * records travel as Base64. Before the block, {@code trivet.check_clock(table)} fails if this
+ * coordinator would refuse the commit for its clock.
  */
 final class DirectLoads {
   private static final String BEGIN_LOAD = "trivet.begin_load";
   private static final String FINISH_LOAD = "trivet.finish_load";
   private static final String RECORD_CHECKSUM = "trivet.record_checksum";
   private static final String CHECK_LOAD = "trivet.check_load";
+  private static final String CHECK_CLOCK = "trivet.check_clock";
   private static final String DESCRIBE_TABLE = "trivet.describe_table";
   private static final List<ResultColumn> LAYOUT_COLUMNS =
       List.of(ResultColumn.of("layout", DataType.TEXT));
@@ -86,6 +88,10 @@ final class DirectLoads {
       throw new TrivetException(
           SqlState.NULL_VALUE_NOT_ALLOWED, "the argument of " + name + " is NULL");
     }
+    if (name.equals(CHECK_CLOCK)) {
+      context.getSession().getServices().catalog().getClock().checkLocalClock();
+      return Result.ofTag("CALL");
+    }
     context.getSession().transaction().requireBlock(name);
     Transaction transaction = context.beginWrite(name);
     return switch (name) {
@@ -117,7 +123,7 @@ final class DirectLoads {
 
   private static @Nullable Bytes bindArgument(Statement.Call call, StatementContext context) {
     String name = call.procedure().toString();
-    if (!List.of(BEGIN_LOAD, FINISH_LOAD, RECORD_CHECKSUM, CHECK_LOAD, DESCRIBE_TABLE)
+    if (!List.of(BEGIN_LOAD, FINISH_LOAD, RECORD_CHECKSUM, CHECK_LOAD, CHECK_CLOCK, DESCRIBE_TABLE)
             .contains(name)
         || call.arguments().size() != 1) {
       throw new TrivetException(
