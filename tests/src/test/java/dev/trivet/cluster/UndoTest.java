@@ -16,6 +16,23 @@ class UndoTest extends ModelFixture {
     startCluster(InProcessOptions.ofWorkers(2));
   }
 
+  /** Bug 3041. */
+  @Test
+  void retainedLoadsOnAFailedWorkerCountAsUnderReplicated() throws SQLException {
+    executeSql("CREATE TABLE t AS SELECT 1 AS id; CREATE TABLE dropped AS SELECT 1 AS id");
+    executeSql("TRUNCATE t; DROP TABLE dropped");
+    String query = "SELECT table_name, under_replicated_load_count FROM system.%s ORDER BY 1";
+    getClient().assertRows(query.formatted("tables"), "t|0");
+
+    cluster.killNode("worker-1");
+    InProcessCluster.waitUntil(
+        "worker-1 is down",
+        () -> !cluster.getCoordinator("coordinator-0").getMembership().isUp("worker-1"));
+
+    getClient().assertRows(query.formatted("tables"), "t|1");
+    getClient().assertRows(query.formatted("retention"), "dropped|1", "t|1");
+  }
+
   @Test
   void pastRowsKeepTheirTypesAndDistributionAndFollowTheColumns() throws SQLException {
     executeSql("CREATE TABLE t (unused int, id int, amount numeric(10, 2)) DISTRIBUTED BY (id)");

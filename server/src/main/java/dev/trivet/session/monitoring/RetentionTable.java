@@ -10,10 +10,12 @@ import dev.trivet.pgcatalog.CatalogRow;
 import dev.trivet.storage.table.StoredLoad;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The rows of {@code system.retention}: one for each permanent table, and each dropped one. */
-record RetentionTable(CatalogState state, AccessControl access, Instant now) {
+record RetentionTable(
+    CatalogState state, AccessControl access, Instant now, Predicate<StoredLoad> lacksCopy) {
   Stream<CatalogRow> streamRows() {
     return Stream.concat(
         state.tables().values().stream()
@@ -40,6 +42,8 @@ record RetentionTable(CatalogState state, AccessControl access, Instant now) {
         .setValue("earliest_time", Retention.toInstant(history.findExistingMicros(startMicros)))
         .setValue(
             "retained_bytes", history.streamStoredLoads().mapToLong(StoredLoad::storedBytes).sum())
-        .setValue("retained_load_count", history.streamStoredLoads().count());
+        .setValue("retained_load_count", history.streamStoredLoads().count())
+        .setValue(
+            "under_replicated_load_count", history.streamStoredLoads().filter(lacksCopy).count());
   }
 }

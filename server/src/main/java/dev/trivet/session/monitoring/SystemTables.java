@@ -136,7 +136,11 @@ public record SystemTables(StatementContext context) implements CatalogSource {
               .flatMap(QueryOperators::streamRows);
       case "query_history" -> Stream.empty(); // It has no stored table yet.
       case "retention" ->
-          new RetentionTable(getSnapshot().getState(), getAccess(), context.getStatementStartTime())
+          new RetentionTable(
+                  getSnapshot().getState(),
+                  getAccess(),
+                  context.getStatementStartTime(),
+                  createMissingCopyCheck())
               .streamRows();
       case "loads" -> describeVisibleLoads(getSnapshot());
       case "tables" ->
@@ -309,20 +313,26 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("coordinator_id", load.coordinatorId());
   }
 
-  private CatalogRow describeTable(Table table) {
-    CatalogSnapshot snapshot = getSnapshot();
-    Predicate<StoredLoad> isPlaced =
-        load -> snapshot.getPlacement().isPlaced(load, snapshot.getState().getReplicaMap(load));
+  /** Returns a test for the loads that have a recorded copy on a worker that is down. */
+  private Predicate<StoredLoad> createMissingCopyCheck() {
+    CatalogState state = getSnapshot().getState();
     Set<String> upIds =
         context.getSession().getServices().membership().getUpWorkers().stream()
             .map(WorkerStatus::getNodeId)
             .collect(Collectors.toSet());
-    Predicate<StoredLoad> lacksCopy =
-        load -> {
-          ReplicaMap map = snapshot.getState().getReplicaMap(load);
-          return !upIds.containsAll(map.nodeIds())
-              && !load.buckets().stream().mapToObj(map::getReplicas).allMatch(upIds::containsAll);
-        };
+    return load -> {
+      ReplicaMap map = state.getReplicaMap(load);
+      return !upIds.containsAll(map.nodeIds())
+          && !load.buckets().stream().mapToObj(map::getReplicas).allMatch(upIds::containsAll);
+    };
+  }
+
+  private CatalogRow describeTable(Table table) {
+    CatalogSnapshot snapshot = getSnapshot();
+    Predicate<StoredLoad> isPlaced =
+        load -> snapshot.getPlacement().isPlaced(load, snapshot.getState().getReplicaMap(load));
+    Stream<StoredLoad> retainedLoads =
+        snapshot.getState().retention().getHistory(table.id()).streamStoredLoads();
     TableLayout layout = table.layout();
     List<String> names = table.getColumnNames();
     CatalogRow row = new CatalogRow();
@@ -347,7 +357,10 @@ public record SystemTables(StatementContext context) implements CatalogSource {
         .setValue("load_count", table.loads().size())
         .setValue("moving_load_count", table.streamStoredLoads().filter(isPlaced.negate()).count())
         .setValue(
-            "under_replicated_load_count", table.streamStoredLoads().filter(lacksCopy).count())
+            "under_replicated_load_count",
+            Stream.concat(table.streamStoredLoads(), retainedLoads)
+                .filter(createMissingCopyCheck())
+                .count())
         .setValue("stored_bytes", table.getStoredBytes());
   }
 
