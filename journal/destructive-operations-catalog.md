@@ -7,7 +7,7 @@ accepted.
 | Operation | What goes | Why it is safe |
 |---|---|---|
 | Ratis's append | The log from the first conflicting entry | The sender has confirmed the same history in this term, and its term is not below the restart floor. `HistoryGuard.checkAppend` protects the entries that were committed before the start, and Ratis the later ones. |
-| Ratis's start | A torn last entry | No intact entry follows it, and the log reaches the saved history. Nothing else writes the directory meanwhile. |
+| Ratis's start | A torn last write | No intact entry follows its first unreadable one, or that is above `synced-index` and lacks a sector. Also, the log reaches the saved history. Nothing else writes the directory meanwhile. |
 | Ratis's purge | Closed segments up to the previous snapshot | Both snapshots are synced first, on the same thread. |
 | The purge after `requestRewrite` | Closed segments up to the new snapshot | That snapshot is decoded and synced first. |
 | `SnapshotStore.writeSnapshot` | All but two snapshots, and temporary files | It deletes only indexes below the one that it has just synced, so never a newer one that was received during a pause. |

@@ -10,7 +10,7 @@
 `HistoryGuard` checks that the log reaches the saved history's version. In each case the member keeps its files until a
 peer has the catalog.
 
-**Cost.** A start reads the log once more. A power loss that persists a later unsynced entry but not an earlier one now
-counts as corruption.
+**Cost.** A start reads the log once more. A power loss that persists a later unsynced entry but not an earlier one
+counted as corruption, until [bug 3000](bug-3000-torn-write-counts-as-corruption.md) was fixed.
 
 **Test.** `MemberStorageTest.entriesAfterACorruptOneAreKeptUntilAPeerHasThem`.

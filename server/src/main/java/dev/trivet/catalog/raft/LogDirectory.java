@@ -6,22 +6,25 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFile;
-import dev.trivet.storage.format.Checksums;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The directory in which Ratis writes the log's segments.
@@ -31,8 +34,9 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
  * and the next member {@linkplain #rewriteLastSegments rewrites} what may be affected.
  */
 final class LogDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
   private static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/current";
-  private static final int MAX_LENGTH_BYTES = 4;
+  private static final Pattern OPEN_SEGMENT_NAME = Pattern.compile("log_inprogress_(\\d+)");
 
   /** Ratis would take a segment's name with any suffix for a segment. */
   private static final String COPY_NAME = DIRECTORY_NAME + "/segment-copy";
@@ -40,29 +44,50 @@ final class LogDirectory {
   /** The open segment, and the one that was truncated before its creation. */
   private static final int MAX_UNSYNCED_SEGMENT_COUNT = 2;
 
-  /** The first byte of every entry. Testing it avoids a checksum at most offsets. */
-  private static final int TERM_FIELD_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
-
   private final Disk disk;
+  private final SyncedIndexFile syncedIndexFile;
   private List<String> syncedNames = List.of();
   private volatile CompletableFuture<Void> lastSync = CompletableFuture.completedFuture(null);
   private volatile boolean isTruncating;
 
   LogDirectory(Disk disk) {
     this.disk = disk;
+    syncedIndexFile = new SyncedIndexFile(disk);
+  }
+
+  SyncedIndexFile getSyncedIndexFile() {
+    return syncedIndexFile;
   }
 
   /**
    * Returns the entries that Ratis would keep, in order, and truncates none. Throws if a later
-   * release has written one, or if an intact entry follows a corrupt one: a power loss tears only
-   * the end of the log, so that entry may have been acknowledged.
+   * release has written one, or if an intact entry follows a corrupt one and so may have been
+   * acknowledged. The remains of a {@linkplain #findTornIndex torn write} are no corruption.
    */
   List<EntryChecksum> listEntries() throws IOException {
     List<EntryChecksum> entries = new ArrayList<>();
-    for (String name : disk.list(DIRECTORY_NAME)) {
-      readSegment(
-          disk.getRoot().resolve(DIRECTORY_NAME, name),
-          entry -> entries.add(EntryChecksum.of(entry)));
+    List<LogSegmentPath> segments = listSegments();
+    int unreachableCount = 0;
+    for (LogSegmentPath segment : segments) {
+      int readableCount = readSegment(segment, entry -> entries.add(EntryChecksum.of(entry)));
+      SegmentScan scan = new SegmentScan(segment.getPath());
+      int followingCount = scan.listIntactEntries().size() - readableCount;
+      if (followingCount <= 0) {
+        continue;
+      }
+      OptionalLong tornIndex =
+          segment.equals(segments.getLast())
+              ? findTornIndex(segment, scan, readableCount)
+              : OptionalLong.empty();
+      if (tornIndex.isPresent()
+          && (entries.isEmpty() || entries.getLast().index() == tornIndex.getAsLong() - 1)) {
+        LOG.warn(
+            "{} ends with an unsynced write from index {}, which a power loss has torn",
+            segment.getPath(),
+            tornIndex.getAsLong());
+      } else {
+        unreachableCount += followingCount;
+      }
     }
     entries.sort(Comparator.comparingLong(EntryChecksum::index));
     for (int offset = 1; offset < entries.size(); offset++) {
@@ -74,11 +99,10 @@ final class LogDirectory {
                 .formatted(entries.get(offset).index(), expectedIndex));
       }
     }
-    int intactCount = scanIntactEntries().size();
-    if (intactCount > entries.size()) {
+    if (unreachableCount > 0) {
       throw new TrivetException(
           SqlState.DATA_CORRUPTED,
-          "%d intact log entries follow a corrupt one".formatted(intactCount - entries.size()));
+          "%d intact log entries follow a corrupt one".formatted(unreachableCount));
     }
     return entries;
   }
@@ -86,11 +110,8 @@ final class LogDirectory {
   /** Returns every entry whose checksum is right, wherever it lies in a segment. */
   List<TermIndex> scanIntactEntries() throws IOException {
     List<TermIndex> entries = new ArrayList<>();
-    for (String name : disk.list(DIRECTORY_NAME)) {
-      Path path = disk.getRoot().resolve(DIRECTORY_NAME, name);
-      if (LogSegmentPath.matchLogSegment(path) != null) {
-        scanSegment(Files.readAllBytes(path), entries);
-      }
+    for (LogSegmentPath segment : listSegments()) {
+      entries.addAll(new SegmentScan(segment.getPath()).listIntactEntries());
     }
     return entries;
   }
@@ -101,12 +122,7 @@ final class LogDirectory {
    */
   void rewriteLastSegments() throws IOException {
     List<Path> paths =
-        disk.list(DIRECTORY_NAME).stream()
-            .map(
-                name ->
-                    LogSegmentPath.matchLogSegment(disk.getRoot().resolve(DIRECTORY_NAME, name)))
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd).reversed())
+        listSegments().reversed().stream()
             .limit(MAX_UNSYNCED_SEGMENT_COUNT)
             .map(LogSegmentPath::getPath)
             .toList();
@@ -145,7 +161,7 @@ final class LogDirectory {
   }
 
   boolean hasSyncFailed() {
-    return lastSync.isCompletedExceptionally();
+    return lastSync.isCompletedExceptionally() || syncedIndexFile.hasFailed();
   }
 
   /**
@@ -165,6 +181,7 @@ final class LogDirectory {
     } else {
       Futures.await(lastSync);
     }
+    syncedIndexFile.saveIndex();
   }
 
   /** Runs {@code sync} unless an earlier one has failed. An interrupt ends only the wait for it. */
@@ -191,38 +208,43 @@ final class LogDirectory {
     }
   }
 
-  /** A frame is a varint length, an entry, and the CRC32C of both. */
-  private static void scanSegment(byte[] bytes, List<TermIndex> entries) throws IOException {
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    int start = 0;
-    while (start + MAX_LENGTH_BYTES + Integer.BYTES < bytes.length) {
-      int entryStart = start;
-      int length = 0;
-      do {
-        length |= (bytes[entryStart] & 0x7f) << (7 * (entryStart - start));
-      } while (bytes[entryStart++] < 0 && entryStart - start < MAX_LENGTH_BYTES);
-      int end = entryStart + length;
-      if (bytes[entryStart] == TERM_FIELD_TAG
-          && end + Integer.BYTES <= bytes.length
-          && buffer.getInt(end) == Checksums.compute(bytes, start, end - start)) {
-        entries.add(TermIndex.valueOf(LogEntryProto.parseFrom(buffer.slice(entryStart, length))));
-        start = end + Integer.BYTES;
-      } else {
-        start++;
-      }
+  /**
+   * Returns the index of the first unreadable entry of the last segment, if it is torn.
+   *
+   * <p>Ratis appends several entries with one write to the open segment, and syncs them before the
+   * next. A power loss can store any subset of that write's sectors. So an unreadable entry is torn
+   * if it was not synced, and lacks a sector. Any other damage is corruption.
+   */
+  private OptionalLong findTornIndex(LogSegmentPath segment, SegmentScan scan, int readableCount) {
+    Matcher name = OPEN_SEGMENT_NAME.matcher(String.valueOf(segment.getPath().getFileName()));
+    if (!name.matches()) {
+      return OptionalLong.empty();
     }
+    long index = Long.parseLong(name.group(1)) + readableCount;
+    return index > syncedIndexFile.readIndex().orElse(Long.MAX_VALUE)
+            && scan.hasUnwrittenSectorAfter(readableCount)
+        ? OptionalLong.of(index)
+        : OptionalLong.empty();
   }
 
-  private static void readSegment(Path path, Consumer<LogEntryProto> consumer) throws IOException {
-    LogSegmentPath segment = LogSegmentPath.matchLogSegment(path);
-    if (segment != null) {
-      LogSegment.readSegmentFile(
-          path.toFile(),
-          segment.getStartEnd(),
-          RaftSettings.MAX_FRAMED_ENTRY_SIZE,
-          CorruptionPolicy.WARN_AND_RETURN,
-          null,
-          consumer);
-    }
+  /** Returns the segments, oldest first. */
+  private List<LogSegmentPath> listSegments() {
+    return disk.list(DIRECTORY_NAME).stream()
+        .map(name -> LogSegmentPath.matchLogSegment(disk.getRoot().resolve(DIRECTORY_NAME, name)))
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+        .toList();
+  }
+
+  /** Returns the number of entries before the first unreadable one. */
+  private static int readSegment(LogSegmentPath segment, Consumer<LogEntryProto> consumer)
+      throws IOException {
+    return LogSegment.readSegmentFile(
+        segment.getPath().toFile(),
+        segment.getStartEnd(),
+        RaftSettings.MAX_FRAMED_ENTRY_SIZE,
+        CorruptionPolicy.WARN_AND_RETURN,
+        null,
+        consumer);
   }
 }

@@ -88,6 +88,7 @@ final class RaftMember implements AutoCloseable {
   private final FollowerProgress followers = new FollowerProgress();
   private final RaftRpc rpc;
   private final CatalogStateMachine stateMachine;
+  private final SyncedIndexFile syncedIndexFile;
   private final CatalogSizeLimit sizeLimit;
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -125,6 +126,9 @@ final class RaftMember implements AutoCloseable {
         entries.isEmpty()
             ? stateMachine.getLastAppliedTermIndex().getTerm()
             : entries.getLast().term());
+    syncedIndexFile = logDirectory.getSyncedIndexFile();
+    syncedIndexFile.resetIndex(
+        entries.isEmpty() ? RaftLog.INVALID_LOG_INDEX : entries.getLast().index());
     rpc = new RaftRpc(transport, guard, followers, history, stateMachine, requestTimeout);
     server = buildServer(disk, memberIds, electionTimeout);
     try {
@@ -135,6 +139,7 @@ final class RaftMember implements AutoCloseable {
               .map(peer -> peer.getId().toString())
               .toList());
       logDirectory.syncOtherDirectories();
+      syncedIndexFile.attachLog(division.getRaftLog()::getFlushIndex);
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -234,7 +239,9 @@ final class RaftMember implements AutoCloseable {
   public void close() throws IOException {
     peerPolls.close();
     historyWrites.close();
-    server.close();
+    try (syncedIndexFile) {
+      server.close();
+    }
   }
 
   private RaftServer buildServer(Disk disk, List<String> memberIds, Duration electionTimeout)
@@ -388,6 +395,7 @@ final class RaftMember implements AutoCloseable {
       if (!reply.isSuccess()) {
         throw reply.getException();
       }
+      syncedIndexFile.saveIndex();
       return Serialization.fromBytes(reply.getMessage().getContent().toByteArray(), Outcome.class);
     } catch (IOException | TrivetException e) {
       throw new TrivetException(SqlState.CONNECTION_FAILURE, "replication failed: " + e, e);

@@ -30,7 +30,7 @@ final class RaftSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.toFile()));
     setTimeouts(properties, electionTimeout);
     setLogLimits(properties);
-    // A power loss can tear the last entry. RaftMember refuses any other damage before Ratis
+    // A power loss can tear the last write. RaftMember refuses any other damage before Ratis
     // starts.
     RaftServerConfigKeys.Log.setCorruptionPolicy(properties, CorruptionPolicy.WARN_AND_RETURN);
     return properties;

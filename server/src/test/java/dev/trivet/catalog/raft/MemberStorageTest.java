@@ -82,6 +82,32 @@ class MemberStorageTest extends RaftGroupFixture {
     startGroup("kept,later");
   }
 
+  /** Bug 3000. Only the synced index shows whether the zeroed entry was acknowledged. */
+  @Test
+  void loneMemberDropsAZeroedSectorOnlyIfItWasNotSynced() throws IOException {
+    memberIds = List.of(FIRST);
+    startGroup("");
+    Path indexFile = directory.resolve(FIRST, SyncedIndexFile.FILE_NAME);
+    createView(FIRST, "kept");
+    byte[] earlierIndex = Files.readAllBytes(indexFile);
+    String sql = "x".repeat(2 * SegmentScan.SECTOR_BYTES);
+    createView(FIRST, "torn", sql);
+    byte[] acknowledgedIndex = Files.readAllBytes(indexFile);
+    createView(FIRST, "later");
+    stopAllMembers();
+    Files.deleteIfExists(directory.resolve(FIRST, HistoryFile.FILE_NAME));
+    replaceText(findSegment(FIRST, "torn"), sql, "\0".repeat(sql.length()));
+
+    Files.write(indexFile, acknowledgedIndex);
+    assertThatThrownBy(() -> startMember(FIRST)).hasMessageContaining("follow a corrupt one");
+    stopAllMembers();
+    Files.write(indexFile, earlierIndex);
+    startGroup("kept");
+    createView(FIRST, "next");
+    stopAllMembers();
+    startGroup("kept,next");
+  }
+
   @Test
   void backupOverNewerFilesIsRefusedWithItsRemedy() throws IOException {
     memberIds = List.of(FIRST);
