@@ -12,6 +12,7 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.DataType;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.session.monitoring.HistoryService;
 import dev.trivet.storage.table.TableLayout;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -64,6 +65,65 @@ class CatalogLimitTest extends ClusterFixture {
       catalog.setLimitBytes(sizeBytes);
       client.execute("INSERT INTO events VALUES (0)");
       assertThat(catalog.getLocalState().tables().get("events").getRowCount()).isEqualTo(51);
+    }
+  }
+
+  /** Bug 3004. The first DDL statement needs the first table of the audit log. */
+  @Test
+  void fullCatalogCreatesTheTablesOfTheHistory() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    RaftCatalog catalog = (RaftCatalog) cluster.getCoordinator("coordinator-0").getCatalog();
+    catalog.setLimitBytes(1);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("DROP TABLE IF EXISTS audited");
+      HistoryService.flushCoordinators(
+          cluster.getCoordinator("coordinator-0").getSessions().getServices());
+
+      client.assertRows(
+          "SELECT query FROM system.query_history WHERE command_tag = 'DROP TABLE'",
+          "DROP TABLE IF EXISTS audited");
+      checkFailure(client, "CREATE TEMPORARY TABLE other (id int)", "54000", "the catalog is full");
+    }
+  }
+
+  /** Bug 3140. The first REVOKE replaces an object's implicit grants by stored ones. */
+  @Test
+  void fullCatalogAllowsARevokeThatAddsBytes() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE ROLE writer; CREATE TABLE events (id int)");
+      client.execute("ALTER TABLE events OWNER TO writer");
+      ((RaftCatalog) cluster.getCoordinator("coordinator-0").getCatalog()).setLimitBytes(1);
+
+      client.execute("REVOKE TRUNCATE ON events FROM writer");
+
+      client.assertRows("SELECT has_table_privilege('writer', 'events', 'TRUNCATE')::int", "0");
+    }
+  }
+
+  /** Bug 3141. The error's advice, a lower retention, would destroy the table. */
+  @Test
+  void fullCatalogAllowsUndrop() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute("CREATE ROLE reader; CREATE TABLE events AS SELECT 1 AS id");
+      client.execute("GRANT SELECT ON events TO PUBLIC");
+      client.execute("SET trivet.load_label = 'mistake'; INSERT INTO events VALUES (2)");
+      client.execute("RESET trivet.load_label");
+      ((RaftCatalog) cluster.getCoordinator("coordinator-0").getCatalog()).setLimitBytes(1);
+      client.execute("DROP TABLE events");
+      client.execute("UNDROP TABLE events");
+      client.execute("DROP TABLE events");
+      client.execute("CALL trivet.withdraw_load('mistake')");
+      checkFailure(
+          client,
+          "UNDROP TABLE events; CREATE TABLE other (id int)",
+          "54000",
+          "the catalog is full");
+      client.execute("UNDROP TABLE events");
+
+      client.assertRows("SELECT id FROM events", "1");
+      client.assertRows("SELECT has_table_privilege('reader', 'events', 'SELECT')::int", "1");
     }
   }
 

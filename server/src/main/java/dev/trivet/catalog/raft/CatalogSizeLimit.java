@@ -4,11 +4,15 @@ import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.ObjectEdit;
+import dev.trivet.catalog.ObjectIds;
+import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -36,10 +40,19 @@ public final class CatalogSizeLimit {
 
   /**
    * Returns whether {@code changes} must work in a full catalog: they remove something, although
-   * its history may grow, or they keep the cluster and its audit log running.
+   * its history may grow, they undo a drop before the retention ends, or they keep the cluster and
+   * its audit log running.
    */
   static boolean isExempt(List<? extends Change> changes, CatalogState state) {
-    return changes.stream().allMatch(change -> isExempt(change, state));
+    Set<Long> undroppedIds = new HashSet<>();
+    for (Change change : changes) {
+      if (change instanceof Change.UndropTable undrop) {
+        undroppedIds.add(undrop.tableId());
+      } else if (!isExempt(change, state) && !restoresPublicGrants(change, undroppedIds)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the reserved bytes, which the caller must release once the entry has an outcome. */
@@ -86,6 +99,7 @@ public final class CatalogSizeLimit {
           Change.DropUser _,
           Change.TruncateTable _,
           Change.DeleteRows _,
+          Change.WithdrawLabel _,
           Change.ReleaseHistory _,
           Change.Require _,
           Change.RequireEpoch _,
@@ -97,6 +111,8 @@ public final class CatalogSizeLimit {
           Change.Initialize _ ->
           true;
       case Change.EditObjects edit -> edit.edits().stream().allMatch(CatalogSizeLimit::isExempt);
+      // The history's next table. An entry with a refresh's internal table has other changes too.
+      case Change.CreateTable create -> create.properties().equals(ObjectProperties.INTERNAL);
       case Change.CommitLoads commit ->
           state
               .findRelation(commit.records().getFirst().tableId())
@@ -110,6 +126,18 @@ public final class CatalogSizeLimit {
     };
   }
 
+  /** UNDROP TABLE restores the grants to PUBLIC with a change of its own. */
+  private static boolean restoresPublicGrants(Change change, Set<Long> undroppedIds) {
+    return change instanceof Change.EditObjects(List<ObjectEdit> edits)
+        && edits.stream()
+            .allMatch(
+                edit ->
+                    edit instanceof ObjectEdit.EditAcl acl
+                        && undroppedIds.contains(acl.objectId())
+                        && acl.edit().grants().stream()
+                            .allMatch(grant -> grant.granteeId() == ObjectIds.PUBLIC_ROLE));
+  }
+
   private static boolean hasSameText(View view, CatalogState state) {
     return state
         .findRelation(view.id())
@@ -120,7 +148,8 @@ public final class CatalogSizeLimit {
 
   private static boolean isExempt(ObjectEdit edit) {
     return switch (edit) {
-      case ObjectEdit.DropSchema _,
+      case ObjectEdit.CountRevocation _,
+          ObjectEdit.DropSchema _,
           ObjectEdit.DropTemporarySchemas _,
           ObjectEdit.SetSystemSetting _,
           ObjectEdit.SetOwner _,
