@@ -29,7 +29,7 @@ writers alone would miss those of an idle or finished writer.
 **Test.** `InterruptedReplicasTest`. Two tests expected 40001 after crashes in turn. They now crash the replicas together, with the same assertions.
 
 On 8 and 10 real workers with 48 MB and throttled links, loads of 3 million rows outlasted up to 24 kills, shutdowns, freezes and partitions each, with all nodes
-ready in between. Counts, sums and a check of each row's values were exact, also with a worker killed afterwards. A first version failed one of seven loads:
+ready in between. Counts, sums and a check of each row's values were exact, also with a worker killed afterwards. A first version failed one of nine loads:
 a pass that overlapped the seal found nothing to copy, and made its worker ready.
 
 **Cost.** Nothing in a load without failures. A shutdown writes up to a fifth of the worker's memory. After a crash or a silence of 12 s, the load copies that
