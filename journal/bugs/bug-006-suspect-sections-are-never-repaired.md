@@ -53,6 +53,9 @@ and the bytes that would identify the section or its offsets then exist nowhere.
   `memory_bytes` has changed. Trying every offset was rejected without a trial: 32 bits match by chance about once in 4 GB of
   offsets, so it could turn an error into wrong rows.
 
+A tester (a model) once saw no recovery by position in 75 s, at a load average of 150. That did not repeat: two more runs of its script recovered every table, within
+30 s and 60 s of the start. One attempt that fails after 8 s delays its load by 72 s, which would explain it, but no log remains.
+
 **Cost.** The inventory has two more fields, and workers have two more requests. A worker keeps the index of each
 section that it could not repair in memory, outside its accounting. New files store their indexes twice, which adds about 12
 bytes for each page of 2,048 values.

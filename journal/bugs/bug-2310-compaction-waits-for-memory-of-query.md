@@ -1,4 +1,4 @@
-# Bug 2310: compaction waited for the memory of a query (open in part)
+# Bug 2310: compaction waited for the memory of a query
 
 **Found by** a reader of the manual (a model), as known issue K10. Bug 2212 fixed its part about repair.
 
@@ -11,12 +11,13 @@ small queries that together fill a worker also waited, as did a backup. No data 
 **Fix.** After 15 s, `WriteMargin` admits one file, one encoder and one buffer of a backup from the heap's margin, if `HeapGuard` finds room.
 Copies keep their own part, so nothing delays a repair. Preempting small queries was rejected: the halving of their grants would have no end.
 
-**Still open.** A file's buffers take up to 12.5% of `memory_bytes`, and the margin of a large worker has only 8% beside the copies' part. The
-rest comes from the headroom, so a large file still waits while queries that cannot spill hold over 92%. Taking all from the margin could
-exhaust the heap. Smaller buffers for such a file would work, but change its layout, and were not tried.
+A file's buffers take up to 12.5% of `memory_bytes`, and the margin of a large worker has only 8% beside the copies' part. The rest comes from the
+headroom, so at first a large file still waited while queries that cannot spill held over 92%. Such a file now shrinks its column buffer to fit the margin.
+Its sort buffer stays. Taking all from the margin could exhaust the heap.
 
 **Cost.** A worker can exceed `memory_bytes` by another 8% and 64 MB. A query that cannot spill can lose 4.5% of `memory_bytes` to such a file,
-and then get 53200.
+and then get 53200. A file with the smaller buffer costs its scans up to 3.6 times the seeks. If it loses both copies of an entry,
+repair cannot recompute its offsets ([bug 6](bug-006-suspect-sections-are-never-repaired.md)).
 
-**Test.** `CompactionMemoryTest` has a compaction and a load beside a full pool, and the expected failure. `WriteMarginTest` checks the timing
+**Test.** `CompactionMemoryTest` has a small and a large compaction, and a load, beside a full pool. `WriteMarginTest` checks the timing
 and the amounts.

@@ -16,4 +16,6 @@ mount hides acknowledged rows. Three rules were built and failed in that way. Tw
 | The directory is on a mounted entry of fstab | The data disk can be a further mount below it, without an entry. |
 | It is below the mount that 4b242d6e recorded | A container's bind mount has the same mount point when the host's disk is absent (bug 750). |
 
+Reading hidden files through an open descriptor (bug 1410) does not make acceptance safe either: it ends with the process, and a mount while the worker is stopped still hides the rows.
+
 **Test.** `UpgradeDiskEvidenceTest.workerThatLostItsFilesKeepsItsDisks` is an expected failure.

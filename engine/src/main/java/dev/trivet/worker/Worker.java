@@ -20,6 +20,7 @@ import dev.trivet.node.OomKillMonitor;
 import dev.trivet.node.RateService;
 import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.Storage;
+import dev.trivet.storage.file.WriteMemory.Allocation;
 import dev.trivet.storage.file.WriteMemorySources;
 import dev.trivet.storage.scan.BufferCache;
 import java.nio.file.Path;
@@ -61,6 +62,8 @@ public final class Worker implements AutoCloseable {
         new MemoryPreemptor(
             MEMORY_WAIT_TIMEOUT, new LoadDemand(Clock.getSystemClock(), MEMORY_WAIT_TIMEOUT));
     WriteMargin margin = new WriteMargin(memoryPool, Clock.getSystemClock(), MARGIN_WAIT_TIMEOUT);
+    WriteMargin.Part filePart =
+        new WriteMargin.Part((long) (config.memoryBytes() * FILE_MARGIN_FRACTION));
     storage =
         node.addService(
             new Storage(
@@ -69,8 +72,8 @@ public final class Worker implements AutoCloseable {
                 config.getSizing(),
                 memoryPool.createReservation()::tryResize,
                 new WriteMemorySources(
-                    createMemorySource(
-                        memoryPool, margin, (long) (config.memoryBytes() * FILE_MARGIN_FRACTION)),
+                    (bytes, minBytes) ->
+                        awaitWriteMemory(memoryPool, margin, filePart, bytes, minBytes),
                     createMemorySource(memoryPool, margin, BUFFER_MARGIN_BYTES),
                     new CopyMemory(memoryPool)::awaitMemory,
                     createMemorySource(memoryPool, margin, BUFFER_MARGIN_BYTES)),
@@ -162,21 +165,23 @@ public final class Worker implements AutoCloseable {
   private LongFunction<Runnable> createMemorySource(
       MemoryPool pool, WriteMargin margin, long marginBytes) {
     WriteMargin.Part part = new WriteMargin.Part(marginBytes);
-    return bytes -> awaitWriteMemory(pool, margin, part, bytes);
+    return bytes -> awaitWriteMemory(pool, margin, part, bytes, bytes).release();
   }
 
-  /** Reserves {@code bytes} for writing a file, and returns the action that releases them. */
-  private Runnable awaitWriteMemory(
-      MemoryPool pool, WriteMargin margin, WriteMargin.Part part, long bytes) {
-    Runnable releaseMemory = margin.awaitMemory(part, bytes, this::reportMemoryWait);
+  /** Reserves {@code bytes}, or at least {@code minBytes}, for writing a file. */
+  private Allocation awaitWriteMemory(
+      MemoryPool pool, WriteMargin margin, WriteMargin.Part part, long bytes, long minBytes) {
+    Allocation allocation = margin.awaitMemory(part, bytes, minBytes, this::reportMemoryWait);
     if (pool.fitsBesideQueries(bytes) || storage.getLongestClientSealNanos() == 0) {
-      return releaseMemory;
+      return allocation;
     }
     preemptor.loadDemand.beginWrite();
-    return () -> {
-      releaseMemory.run();
-      preemptor.loadDemand.endWrite();
-    };
+    return new Allocation(
+        allocation.bytes(),
+        () -> {
+          allocation.release().run();
+          preemptor.loadDemand.endWrite();
+        });
   }
 
   /** A compaction may wait, unless a load does too, perhaps for the encoder that it holds. */

@@ -4,6 +4,7 @@ import dev.trivet.columnar.HeapGuard;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Clock;
+import dev.trivet.storage.file.WriteMemory.Allocation;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -47,32 +48,44 @@ final class WriteMargin {
   }
 
   /**
-   * Waits for {@code bytes} of the pool or the margin, and returns the release action. At each
-   * poll, {@code reportWait} gets the nanoseconds so far.
+   * Like the other {@code awaitMemory} for a buffer that cannot shrink, and returns the release
+   * action.
    */
   Runnable awaitMemory(Part part, long bytes, LongConsumer reportWait) {
+    return awaitMemory(part, bytes, bytes, reportWait).release();
+  }
+
+  /**
+   * Waits for {@code bytes} of the pool or the margin. If the headroom lacks the rest, it reserves
+   * only {@code part}, provided that has {@code minBytes}. At each poll, {@code reportWait} gets
+   * the nanoseconds so far.
+   */
+  Allocation awaitMemory(Part part, long bytes, long minBytes, LongConsumer reportWait) {
     long startNanos = clock.getNanoTime();
-    AtomicReference<@Nullable MemoryReservation> headroom = new AtomicReference<>();
+    AtomicReference<@Nullable Allocation> margin = new AtomicReference<>();
     MemoryReservation reservation =
         pool.awaitReservation(
             bytes,
             waitNanos -> {
               reportWait.accept(waitNanos);
-              headroom.set(tryAcquireMargin(part, bytes, startNanos));
-              return headroom.get() == null;
+              margin.set(tryAcquireMargin(part, bytes, minBytes, startNanos));
+              return margin.get() == null;
             });
-    MemoryReservation rest = headroom.get();
-    return () -> {
-      reservation.close();
-      if (rest != null) {
-        releaseMargin(part, rest);
-      }
-    };
+    Allocation fromMargin = margin.get();
+    if (fromMargin == null) {
+      return new Allocation(bytes, reservation::close);
+    }
+    return new Allocation(
+        fromMargin.bytes(),
+        () -> {
+          reservation.close();
+          fromMargin.release().run();
+        });
   }
 
-  /** Returns the reservation of the bytes beyond {@code part}, or null if it must wait. */
-  private synchronized @Nullable MemoryReservation tryAcquireMargin(
-      Part part, long bytes, long startNanos) {
+  /** Returns null if the caller must wait. */
+  private synchronized @Nullable Allocation tryAcquireMargin(
+      Part part, long bytes, long minBytes, long startNanos) {
     long nowNanos = clock.getNanoTime();
     boolean isDue = nowNanos - startNanos >= timeoutNanos || nowNanos - reuseEndNanos < 0;
     if (part.isInUse || !isDue || nowNanos - refusalEndNanos < 0) {
@@ -80,17 +93,21 @@ final class WriteMargin {
     }
     // Unlike the pool itself, a grant leaves the part that is kept for small queries.
     MemoryReservation rest = pool.createGrant(Long.MAX_VALUE).createReservation();
-    if (!rest.tryResizeWorkingSet(Math.max(0, bytes - part.marginBytes))) {
+    long reservedBytes =
+        rest.tryResizeWorkingSet(Math.max(0, bytes - part.marginBytes))
+            ? bytes
+            : Math.min(bytes, part.marginBytes);
+    if (reservedBytes < minBytes) {
       return null;
     }
-    if (!HeapGuard.hasRoom(bytes)) {
+    if (!HeapGuard.hasRoom(reservedBytes)) {
       rest.close();
       refusalEndNanos = clock.getNanoTime() + timeoutNanos;
       return null;
     }
     part.isInUse = true;
     reuseEndNanos = clock.getNanoTime() + timeoutNanos;
-    return rest;
+    return new Allocation(reservedBytes, () -> releaseMargin(part, rest));
   }
 
   private synchronized void releaseMargin(Part part, MemoryReservation rest) {

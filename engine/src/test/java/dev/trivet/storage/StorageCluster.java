@@ -14,6 +14,7 @@ import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Transport;
 import dev.trivet.io.network.TransportConfig;
 import dev.trivet.storage.file.StripedFile;
+import dev.trivet.storage.file.WriteMemory;
 import dev.trivet.storage.file.WriteMemorySources;
 import dev.trivet.storage.scan.BufferCache;
 import dev.trivet.storage.scan.ScanFilter;
@@ -160,7 +161,11 @@ public final class StorageCluster implements AutoCloseable {
                 reservedBytes.set(bytes);
                 return bytes <= sizing.memoryBytes();
               },
-              new WriteMemorySources(_ -> () -> {}, _ -> () -> {}, _ -> () -> {}, _ -> () -> {}),
+              new WriteMemorySources(
+                  (bytes, _) -> new WriteMemory.Allocation(bytes, () -> {}),
+                  _ -> () -> {},
+                  _ -> () -> {},
+                  _ -> () -> {}),
               cache,
               new CpuScheduler(1),
               /* needsAdmission= */ false);

@@ -1,6 +1,6 @@
 package dev.trivet.worker;
 
-import static dev.trivet.knownbugs.ExpectedFailure.assertBugShows;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
@@ -9,6 +9,7 @@ import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.storage.file.WriteMemory;
 import dev.trivet.storage.table.StorageMessages.CompactLoads;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -26,12 +27,28 @@ import org.junit.jupiter.api.io.TempDir;
 class CompactionMemoryTest {
   private static final int LOAD_COUNT = 9;
 
-  /** The reservation is that of a query's operator which cannot spill. */
   @Test
   void compactionCompletesBesideAQueryThatFillsAWorker(@TempDir Path directory)
       throws SQLException {
-    try (InProcessCluster cluster =
-            InProcessCluster.start(directory, InProcessOptions.ofWorkers(2));
+    compactBesideQuery(directory, InProcessOptions.ofWorkers(2), "id", 1000, 0.9);
+  }
+
+  /**
+   * All rows are in one bucket of several row groups, which fills the column buffer and the sort
+   * buffer.
+   */
+  @Test
+  void largeCompactionCompletesBesideAQueryThatHoldsAllHeadroom(@TempDir Path directory)
+      throws SQLException {
+    compactBesideQuery(
+        directory, InProcessOptions.ofWorkers(2).withMemoryBytes(48 << 20), "0", 40_000, 0.95);
+  }
+
+  /** The reservation is that of a query's operator which cannot spill. */
+  private static void compactBesideQuery(
+      Path directory, InProcessOptions options, String key, long rowCount, double queryFraction)
+      throws SQLException {
+    try (InProcessCluster cluster = InProcessCluster.start(directory, options);
         SqlClient client = new SqlClient(cluster.connect())) {
       CompletableFuture<Void> arrival = new CompletableFuture<>();
       CompletableFuture<Void> release = new CompletableFuture<>();
@@ -47,18 +64,22 @@ class CompactionMemoryTest {
                   }
                 });
       }
-      client.execute("CREATE TABLE events (id bigint)");
+      client.execute("CREATE TABLE events (k bigint, id bigint, note text) DISTRIBUTED BY (k)");
       for (int index = 0; index < LOAD_COUNT; index++) {
-        client.execute("INSERT INTO events SELECT id FROM generate_series(1, 1000) id");
+        client.execute(
+            "INSERT INTO events SELECT %s, id, md5(random()::text) FROM generate_series(1, %d) id"
+                .formatted(key, rowCount));
       }
       Futures.await(arrival);
       MemoryPool pool = cluster.getWorker("worker-0").getFragments().memoryPool;
       try (MemoryReservation query = pool.createGrant(Long.MAX_VALUE).createReservation()) {
-        query.resize(pool.getLimitBytes() * 9 / 10);
+        query.resize((long) (pool.getLimitBytes() * queryFraction));
         release.complete(null);
         InProcessCluster.waitUntil("the loads are merged", () -> countLoads(cluster) < LOAD_COUNT);
       }
-      client.assertRows("SELECT count(*), sum(id) FROM events", "9000|4504500");
+      client.assertRows(
+          "SELECT count(DISTINCT note), sum(id) FROM events",
+          LOAD_COUNT * rowCount + "|" + LOAD_COUNT * rowCount * (rowCount + 1) / 2);
     }
   }
 
@@ -87,20 +108,18 @@ class CompactionMemoryTest {
     pool.createGrant(Long.MAX_VALUE).createReservation().resize(960);
     WriteMargin margin = new WriteMargin(pool, Clock.getSystemClock(), Duration.ZERO);
     AtomicInteger pollCount = new AtomicInteger();
-    assertBugShows(
-        2310,
-        "CancellationException",
-        () ->
-            margin
-                .awaitMemory(
-                    new WriteMargin.Part(80),
-                    125,
-                    _ -> {
-                      if (pollCount.incrementAndGet() > 10) {
-                        throw new CancellationException("no memory after 10 polls");
-                      }
-                    })
-                .run());
+    WriteMemory.Allocation allocation =
+        margin.awaitMemory(
+            new WriteMargin.Part(80),
+            125,
+            78,
+            _ -> {
+              if (pollCount.incrementAndGet() > 10) {
+                throw new CancellationException("no memory after 10 polls");
+              }
+            });
+    assertThat(allocation.bytes()).isEqualTo(80);
+    allocation.release().run();
   }
 
   private static int countLoads(InProcessCluster cluster) {

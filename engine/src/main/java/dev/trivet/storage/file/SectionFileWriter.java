@@ -23,10 +23,10 @@ public final class SectionFileWriter implements AutoCloseable {
   private record EndedSection(int bucket, SectionIndex index, List<LongStream.Builder> offsets) {}
 
   private final IntFunction<StripedFileWriter> createWriter;
-  private final long maxBufferedBytes;
   private final Map<Integer, List<Chunk>> bufferedColumns = new TreeMap<>();
   private final Map<Integer, LongStream.Builder> currentOffsets = new TreeMap<>();
   private final List<EndedSection> endedSections = new ArrayList<>();
+  private long maxBufferedBytes;
   private long bufferedBytes;
   private @Nullable StripedFileWriter writer;
 
@@ -34,6 +34,11 @@ public final class SectionFileWriter implements AutoCloseable {
   SectionFileWriter(IntFunction<StripedFileWriter> createWriter, long maxBufferedBytes) {
     this.createWriter = createWriter;
     this.maxBufferedBytes = maxBufferedBytes;
+  }
+
+  /** Lowers the size of the buffer, and so of the ranges in which a column is contiguous. */
+  public void limitBuffer(long maxBytes) {
+    maxBufferedBytes = Math.min(maxBufferedBytes, maxBytes);
   }
 
   /** Adds the chunk of the next row group to a column of the current section. */

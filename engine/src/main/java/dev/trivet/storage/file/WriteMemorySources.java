@@ -12,7 +12,7 @@ import java.util.function.LongFunction;
  * @param backups for backups and restores
  */
 public record WriteMemorySources(
-    LongFunction<Runnable> files,
+    WriteMemory.Source files,
     LongFunction<Runnable> encoders,
     LongFunction<Runnable> copies,
     LongFunction<Runnable> backups) {}

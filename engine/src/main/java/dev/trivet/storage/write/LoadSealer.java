@@ -36,6 +36,9 @@ import java.util.stream.IntStream;
  * another is written, and each frees its staged rows when it is durable.
  */
 public final class LoadSealer {
+  /** With this divisor, the buffers of any file fit a worker's heap margin. */
+  private static final int MAX_COLUMN_BUFFER_REDUCTION = 4;
+
   /** A staged bucket's size, and the memory that sorting it in one piece would take. */
   private record BucketSize(int bucket, long bytes, long sortBytes) {}
 
@@ -165,14 +168,21 @@ public final class LoadSealer {
     long bytes = buckets.stream().mapToLong(BucketSize::bytes).sum();
     long sortBytes = buckets.stream().mapToLong(BucketSize::sortBytes).max().orElseThrow();
     AtomicReference<List<ObservedDomain>> domains = new AtomicReference<>();
+    long columnBufferBytes = Math.min(bytes, sizing.getColumnBufferBytes());
+    long sortBufferBytes = Math.min(sortBytes, sizing.getSealSortBytes());
     writeMemory.runWithMemory(
-        Math.min(bytes, sizing.getColumnBufferBytes())
-            + Math.min(sortBytes, sizing.getSealSortBytes()),
-        () ->
+        columnBufferBytes + sortBufferBytes,
+        columnBufferBytes / MAX_COLUMN_BUFFER_REDUCTION + sortBufferBytes,
+        reservedBytes ->
             store.writeFile(
                 request.loadId(),
                 account,
-                file -> domains.set(encodeSections(request, load, buckets, file))));
+                file -> {
+                  if (reservedBytes < columnBufferBytes + sortBufferBytes) {
+                    file.limitBuffer(reservedBytes - sortBufferBytes);
+                  }
+                  domains.set(encodeSections(request, load, buckets, file));
+                }));
     buckets.forEach(size -> load.discardBucket(size.bucket));
     return requireNonNull(domains.get());
   }
