@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.io.message.Reply;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +36,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 30;
   private static final char SCOPE_SEPARATOR = '\n';
 
+  private static final ChannelOption<Integer> KEEPALIVE_IDLE_SECONDS =
+      NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE);
+
   private final Network network;
   private final DirectSocketChannel channel;
   private final FrameCodec codec;
@@ -43,6 +49,7 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
   private byte[] remoteNonce = Reply.NO_PAYLOAD;
   private @Nullable Peer peer;
   private Frame.@Nullable Type expectedHandshake;
+  private @Nullable Integer defaultKeepaliveSeconds;
   private boolean retired;
   private String closeReason = "the connection was closed";
 
@@ -91,6 +98,14 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
         startTls(tls.getServerContext().newHandler(channel.alloc()));
       }
       write(new Frame(Frame.Type.CHALLENGE, Transport.PROTOCOL_VERSION, nonce, Reply.NO_PAYLOAD));
+    } else if (channel.localAddress().equals(channel.remoteAddress())) {
+      // A dial of an unused local port can get that port as its own, and connect to itself.
+      closeWithReason("no process listens at its address");
+    } else {
+      // A listener that closes during the TCP handshake may send no reset. The dialer sends nothing
+      // before the CHALLENGE, so only a keepalive probe reveals that.
+      defaultKeepaliveSeconds = channel.config().getOption(KEEPALIVE_IDLE_SECONDS);
+      channel.config().setOption(KEEPALIVE_IDLE_SECONDS, 1);
     }
   }
 
@@ -228,6 +243,9 @@ final class Connection extends SimpleChannelInboundHandler<Frame> {
     network.reportConnection(authenticatedPeer);
     expectedHandshake = null;
     handshakeTimeout.cancel(false);
+    if (defaultKeepaliveSeconds != null) {
+      channel.config().setOption(KEEPALIVE_IDLE_SECONDS, defaultKeepaliveSeconds);
+    }
     codec.allowLargeFrames();
     if (!usesTls()) {
       Consumer<Frame> frameHandler = this::receiveFrame;

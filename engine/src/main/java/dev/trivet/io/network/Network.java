@@ -55,6 +55,7 @@ final class Network implements AutoCloseable {
   private final WakeupModerator moderator;
   private final DeliveryProber prober;
   private final Map<String, Long> disconnectNanos = new ConcurrentHashMap<>();
+  private volatile @Nullable Channel acceptor;
   private volatile boolean closed;
 
   Network(TransportConfig config, Link link, BiConsumer<Peer, Frame> frameHandler) {
@@ -93,6 +94,7 @@ final class Network implements AutoCloseable {
           "cannot listen on " + address + ": " + bound.cause().getMessage(),
           bound.cause());
     }
+    acceptor = bound.channel();
     addresses.put(config.nodeId(), (InetSocketAddress) bound.channel().localAddress());
   }
 
@@ -272,8 +274,18 @@ final class Network implements AutoCloseable {
   public void close() {
     closed = true;
     link.setTimerExecutor(null);
+    closeAcceptor();
     peers.values().forEach(peer -> failPeer(peer, "the local transport is closed"));
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  /** A peer dials again as soon as its session ends, and should then be refused at once. */
+  private void closeAcceptor() {
+    Channel channel = acceptor;
+    acceptor = null;
+    if (channel != null) {
+      channel.close().awaitUninterruptibly();
+    }
   }
 
   /** Writes a frame without charging or counting it. */

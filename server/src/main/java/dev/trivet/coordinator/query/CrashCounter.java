@@ -98,6 +98,9 @@ final class CrashCounter {
    */
   void checkLimit() {
     reviewCrashes();
+    if (countRuns(_ -> true) >= MAX_CRASHED_RUN_COUNT && !mayHaveReachedLimit()) {
+      repeatUndecidedPings();
+    }
     while (mayHaveReachedLimit() && crashes.stream().anyMatch(this::isReturnPending)) {
       runner.clock.sleep(POLL_INTERVAL);
       reviewCrashes();
