@@ -19,7 +19,7 @@ never a later one, which excludes bug 2662. Workers count only for a coordinator
 
 **Test.** `ClockSkewTest`.
 
-**Cost.** Two messages a second from each coordinator, and none for a commit. A coordinator with a skewed clock takes no writes. If a
+**Cost.** Two messages a second from each coordinator, and [one round trip](bug-3003-resumed-coordinator-uses-its-stopped-clock.md) for a commit. A coordinator with a skewed clock takes no writes. If a
 coordinator is declared gone and the other two disagree, both can refuse.
 
 **Open.** Two of three clocks that are ahead by the same amount still have the old effect. At that moment they look like time that has passed.

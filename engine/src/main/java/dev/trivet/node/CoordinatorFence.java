@@ -15,8 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +32,12 @@ import org.slf4j.LoggerFactory;
  * <p>No clock orders the processes. The <em>predecessors</em> of one are those that the other
  * coordinators had seen when it first reached them.
  */
-final class CoordinatorFence implements AutoCloseable {
+public final class CoordinatorFence implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorFence.class);
   private static final String FILE_NAME = "coordinator-processes";
   private static final int WRITE_RETRY_TICK_COUNT = 60;
 
-  /** To a coordinator after each handshake, so that a node learns what it has missed. */
+  /** After each handshake with or of a coordinator, so that a node learns what it has missed. */
   @MessageId("fence.get_processes")
   record GetProcesses() implements Request<Processes> {}
 
@@ -60,7 +60,10 @@ final class CoordinatorFence implements AutoCloseable {
   private final PeriodicTask checks;
   private final PeriodicTask addressChecks;
   private final CoordinatorProcesses processes = new CoordinatorProcesses();
-  private final Set<String> fetchedIds = ConcurrentHashMap.newKeySet();
+
+  /** By node id, the fetch of its list over the current connection, unless that has failed. */
+  private final Map<String, CompletableFuture<Void>> fetches = new ConcurrentHashMap<>();
+
   private final Set<String> contestedIds = ConcurrentHashMap.newKeySet();
 
   /** This process's predecessors, by the coordinator that has named them. */
@@ -88,7 +91,7 @@ final class CoordinatorFence implements AutoCloseable {
     addressChecks = new PeriodicTask("address-check", interval, this::checkAddresses);
     transport.setPeerCheck(this::admitsProcess);
     transport.setConnectListener(this::acceptConnection);
-    transport.register(GetProcesses.class, _ -> processes.getProcesses());
+    transport.registerOnEventLoop(GetProcesses.class, _ -> processes.getProcesses());
     transport.registerAction(AddReplaced.class, request -> addReplaced(request.processes));
     transport.registerOnEventLoop(IdentifyProcess.class, this::identifyProcess);
     // The transport already listens.
@@ -106,6 +109,45 @@ final class CoordinatorFence implements AutoCloseable {
     checks.close();
   }
 
+  /**
+   * Completes once this node refuses the processes that {@code nodeId} knew to be replaced when
+   * they connected. That node announces later ones over the connection. Does not block.
+   */
+  public CompletableFuture<Void> fetchReplaced(String nodeId) {
+    CompletableFuture<Void> fetch = new CompletableFuture<>();
+    CompletableFuture<Void> earlier = fetches.putIfAbsent(nodeId, fetch);
+    if (earlier != null) {
+      return earlier;
+    }
+    var _ =
+        transport
+            .call(nodeId, new GetProcesses())
+            .thenAccept(
+                reply -> {
+                  if (otherCoordinatorIds.contains(nodeId)) {
+                    predecessorsByPeer.putIfAbsent(nodeId, listPredecessors(reply));
+                  }
+                  addReplaced(reply.replaced());
+                })
+            .whenComplete(
+                (_, error) -> {
+                  if (error == null) {
+                    fetch.complete(null);
+                  } else {
+                    fetches.remove(nodeId, fetch);
+                    fetch.completeExceptionally(error);
+                  }
+                });
+    return fetch;
+  }
+
+  /** Returns whether one of the coordinator processes {@code incarnations} is replaced. */
+  public boolean isAnyReplaced(Map<String, Long> incarnations) {
+    return incarnations.entrySet().stream()
+        .anyMatch(
+            process -> processes.isReplaced(new ProcessId(process.getKey(), process.getValue())));
+  }
+
   private boolean admitsProcess(String nodeId, long incarnation) {
     boolean isRefused =
         otherCoordinatorIds.contains(nodeId)
@@ -117,8 +159,8 @@ final class CoordinatorFence implements AutoCloseable {
   }
 
   private void acceptConnection(String nodeId, long incarnation) {
+    fetches.remove(nodeId);
     if (otherCoordinatorIds.contains(nodeId) && incarnation != 0) {
-      fetchedIds.remove(nodeId);
       if (isCoordinator) {
         checks.trigger();
       }
@@ -198,9 +240,9 @@ final class CoordinatorFence implements AutoCloseable {
   private void synchronizeProcesses() {
     // A handshake can pass the check just before its process is refused.
     disconnectRefused();
-    otherCoordinatorIds.stream()
-        .filter(id -> !fetchedIds.contains(id))
-        .forEach(this::fetchReplaced);
+    for (String nodeId : otherCoordinatorIds) {
+      var _ = fetchReplaced(nodeId);
+    }
     Processes latest = processes.getProcesses();
     if (!announced.containsAll(latest.replaced())) {
       announced = latest.replaced();
@@ -210,19 +252,6 @@ final class CoordinatorFence implements AutoCloseable {
               new AddReplaced(announced));
     }
     saveProcesses(latest);
-  }
-
-  private void fetchReplaced(String nodeId) {
-    var _ =
-        transport
-            .call(nodeId, new GetProcesses())
-            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
-            .thenAccept(
-                reply -> {
-                  fetchedIds.add(nodeId);
-                  predecessorsByPeer.putIfAbsent(nodeId, listPredecessors(reply));
-                  addReplaced(reply.replaced());
-                });
   }
 
   private void saveProcesses(Processes latest) {

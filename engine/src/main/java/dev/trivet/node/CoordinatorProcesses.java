@@ -47,6 +47,10 @@ final class CoordinatorProcesses {
     return displaced.contains(process) || replaced.contains(process);
   }
 
+  synchronized boolean isReplaced(ProcessId process) {
+    return replaced.contains(process);
+  }
+
   synchronized Set<ProcessId> listDisplaced(String nodeId) {
     return filterByNode(displaced, nodeId);
   }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ public final class Node implements AutoCloseable {
   private final Map<Disk, OwnerFile> ownerFiles = new HashMap<>();
   private final List<Disk> disks;
   private final Transport transport;
+  private final CoordinatorFence fence;
   private final CompletableFuture<Void> restartRequest = new CompletableFuture<>();
   private volatile Runnable drainAction = () -> {};
 
@@ -53,7 +55,7 @@ public final class Node implements AutoCloseable {
     try {
       disks = openDisks();
       transport = addService(openTransport());
-      addService(new CoordinatorFence(config, disks, transport));
+      fence = addService(new CoordinatorFence(config, disks, transport));
       new IoControl(transport, disks, config.faultInjection())
           .setThrottled(config.throttles().enabled());
       transport.register(NodeFootprint.MeasureFootprint.class, _ -> NodeFootprint.measure(disks));
@@ -123,6 +125,10 @@ public final class Node implements AutoCloseable {
 
   OwnerFile getOwnerFile(Disk disk) {
     return Objects.requireNonNull(ownerFiles.get(disk));
+  }
+
+  public CoordinatorFence getFence() {
+    return fence;
   }
 
   public Transport getTransport() {
@@ -247,7 +253,13 @@ public final class Node implements AutoCloseable {
     opened.setProbeInterval(
         config.timing().failureTimeout().dividedBy(PROBE_TICKS_PER_FAILURE_TIMEOUT));
     opened.registerOnEventLoop(NodeMessages.Ping.class, _ -> true);
-    opened.registerOnEventLoop(ReadClock.class, _ -> clock.getEpochMicros());
+    opened.registerOnEventLoop(
+        ReadClock.class,
+        _ ->
+            new ReadClock.Reading(
+                opened.getIncarnation(),
+                clock.getEpochMicros(),
+                TimeUnit.NANOSECONDS.toMicros(clock.getNanoTime())));
     config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
     return opened;
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogClock;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.network.Transport;
 import dev.trivet.loader.FileLoader;
 import dev.trivet.loader.LoadRequest;
+import dev.trivet.node.ReadClock;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +29,9 @@ class ClockSkewTest extends LoadFixture {
   private static final String PRESENT_ROWS =
       "SELECT id FROM sales FOR SYSTEM_TIME AS OF now() ORDER BY 1";
 
+  private record ReadingShift(long epochSeconds, long monotonicSeconds) {}
+
+  private volatile ReadingShift readingShift = new ReadingShift(0, 0);
   private final Map<String, Duration> skews = new ConcurrentHashMap<>();
 
   @SuppressWarnings("ThreadLocalUsage") // Each test has its own cluster.
@@ -117,6 +123,33 @@ class ClockSkewTest extends LoadFixture {
     InProcessCluster.waitUntil("its sample is discarded", () -> !acceptsSkew(40));
   }
 
+  /** Bug 3003. To the paused coordinator, both clocks of each other one jump ahead. */
+  @Test
+  void firstCommitAfterAPauseOfBothClocksIsRefused() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
+    shiftReadings();
+
+    readingShift = new ReadingShift(40, 40);
+
+    assertThatThrownBy(getCatalogClock(COORDINATOR)::checkLocalClock)
+        .hasMessageContaining("behind");
+  }
+
+  /** Bug 3002. */
+  @Test
+  void stoppedCoordinatorBreaksATieButConfirmsNoPausedClock() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
+    shiftReadings();
+    cluster.killNode("coordinator-2");
+
+    readingShift = new ReadingShift(40, 0);
+    getCatalogClock(COORDINATOR).checkLocalClock();
+
+    readingShift = new ReadingShift(40, 40);
+    assertThatThrownBy(getCatalogClock(COORDINATOR)::checkLocalClock)
+        .hasMessageContaining("behind");
+  }
+
   @Test
   void stepOfAllClocksRefusesNothing() throws SQLException {
     startClusterWithTables(3);
@@ -145,6 +178,33 @@ class ClockSkewTest extends LoadFixture {
       return false;
     } finally {
       threadSkew.remove();
+    }
+  }
+
+  /**
+   * Adds {@link #readingShift} to what the first coordinator reads from the others. A first sample
+   * outdates earlier ones, so this returns only once both have been sampled repeatedly.
+   */
+  private void shiftReadings() {
+    for (String nodeId : List.of("coordinator-1", "coordinator-2")) {
+      AtomicInteger readCount = new AtomicInteger();
+      Transport transport = cluster.getNode(nodeId).getTransport();
+      transport.registerOnEventLoop(
+          ReadClock.class,
+          _ -> {
+            readCount.incrementAndGet();
+            ReadingShift shift = readingShift;
+            return new ReadClock.Reading(
+                transport.getIncarnation(),
+                System.currentTimeMillis() * 1000 + shift.epochSeconds * 1_000_000,
+                System.nanoTime() / 1000 + shift.monotonicSeconds * 1_000_000);
+          });
+      InProcessCluster.waitUntil(
+          nodeId + " is sampled repeatedly",
+          () -> {
+            getCatalogClock(COORDINATOR).checkLocalClock();
+            return readCount.get() >= 20;
+          });
     }
   }
 

@@ -8,6 +8,7 @@ import dev.trivet.io.network.Transport;
 import dev.trivet.io.network.TransportConfig;
 import dev.trivet.node.NodeMessages.Ping;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,7 +42,7 @@ class HalfOpenDialTest {
     Process listener = new ProcessBuilder("python3", "-c", LISTENER_SCRIPT).start();
     try (Transport transport = new Transport(TransportConfig.forLoopback("dialer", "secret"))) {
       int port = Integer.parseInt(listener.inputReader(UTF_8).readLine());
-      transport.setAddress("worker", new InetSocketAddress("127.0.0.1", port));
+      transport.setAddress("worker", new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
 
       assertThatThrownBy(() -> Futures.await(transport.call("worker", new Ping())))
           .hasMessageContaining("node worker is unreachable")

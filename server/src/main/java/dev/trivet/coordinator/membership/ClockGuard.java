@@ -10,14 +10,20 @@ import dev.trivet.node.Node;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.node.ReadClock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,17 +35,28 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A skewed coordinator refuses transactions rather than use another time, so {@code now()} and
  * the commit times have one source. Samples advance with the monotonic clock, so a step of the
- * local clock is noticed at once, and a commit sends no message. Thread-safe.
+ * local clock is noticed at once. Both clocks stop while a virtual machine is paused, which only a
+ * reference's monotonic clock reveals, so each check also waits for one new sample. Thread-safe.
  */
 public final class ClockGuard implements CatalogClock, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClockGuard.class);
   private static final long MAX_SKEW_MICROS = TimeUnit.SECONDS.toMicros(5);
+  private static final long MIN_PAUSE_MICROS = TimeUnit.SECONDS.toMicros(1);
   private static final int MAX_WORKER_COUNT = 4;
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
-  /** The bounds of a reference's time minus the local monotonic time. */
-  private record Sample(long minOffsetMicros, long maxOffsetMicros) {}
+  /**
+   * The bounds of a reference's time minus the local monotonic time.
+   *
+   * @param startMicros the local monotonic time before the request
+   */
+  private record Sample(long minOffsetMicros, long maxOffsetMicros, long startMicros) {}
+
+  /**
+   * The least upper bound, since the last pause, of a reference's monotonic time minus this one.
+   */
+  private record Baseline(long incarnation, long offsetMicros) {}
 
   private final Transport transport;
   private final Clock clock;
@@ -48,7 +65,11 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
   private final Duration timeout;
   private final PeriodicTask task;
   private final Map<String, Sample> samples = new ConcurrentHashMap<>();
-  private final Map<String, CompletableFuture<Void>> pendingCalls = new ConcurrentHashMap<>();
+  private final Map<String, Baseline> baselines = new HashMap<>();
+  private final Map<String, CompletableFuture<Boolean>> pendingCalls = new ConcurrentHashMap<>();
+
+  /** A pause may have outdated the samples that started before this monotonic time. */
+  private volatile long resumeMicros = Long.MIN_VALUE;
 
   /** Whether a transaction has been accepted without any sample. */
   private volatile boolean isUsedUnchecked;
@@ -71,17 +92,8 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
 
   @Override
   public void checkLocalClock() {
-    if (isConfirmed()) {
-      return;
-    }
-    // A sample is outdated after a suspension, or after a step of all clocks.
-    List<CompletableFuture<Void>> calls = requestSamples();
-    long deadlineNanos = clock.getNanoTime() + timeout.toNanos();
-    boolean haveCallsEnded = false;
-    while (!haveCallsEnded && !isConfirmed() && deadlineNanos - clock.getNanoTime() > 0) {
-      haveCallsEnded = Futures.awaitQuietly(calls, POLL_INTERVAL);
-    }
-    long skewMicros = computeSkewMicros(List.copyOf(samples.values()));
+    awaitNewSamples();
+    long skewMicros = computeSkewMicros(listValidSamples());
     if (skewMicros != 0) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, describeSkew(skewMicros));
     }
@@ -120,9 +132,44 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
     task.close();
   }
 
-  private boolean isConfirmed() {
-    List<Sample> current = List.copyOf(samples.values());
-    return !current.isEmpty() && computeSkewMicros(current) == 0;
+  /**
+   * Waits for one new sample, and for those of all running references if the clock seems skewed.
+   */
+  private void awaitNewSamples() {
+    long startMicros = getMonotonicMicros();
+    Set<String> failedIds = new HashSet<>();
+    while (getMonotonicMicros() - startMicros < TimeUnit.MICROSECONDS.convert(timeout)) {
+      List<String> missingIds = new ArrayList<>(listReferenceIds());
+      boolean hasNewSample = missingIds.removeIf(id -> hasSampleSince(id, startMicros));
+      if (missingIds.isEmpty()
+          || (hasNewSample
+              && (failedIds.containsAll(missingIds)
+                  || computeSkewMicros(listValidSamples()) == 0))) {
+        return;
+      }
+      missingIds.removeAll(failedIds);
+      if (missingIds.isEmpty()) {
+        clock.sleep(POLL_INTERVAL);
+        failedIds.clear();
+      } else {
+        Map<String, CompletableFuture<Boolean>> calls = requestSamples(missingIds);
+        Futures.awaitQuietly(
+            List.of(CompletableFuture.anyOf(calls.values().toArray(CompletableFuture[]::new))),
+            POLL_INTERVAL);
+        calls.keySet().stream()
+            .filter(id -> !Objects.requireNonNull(calls.get(id)).getNow(true))
+            .forEach(failedIds::add);
+      }
+    }
+  }
+
+  private boolean hasSampleSince(String nodeId, long startMicros) {
+    Sample sample = samples.get(nodeId);
+    return sample != null && sample.startMicros >= Math.max(startMicros, resumeMicros);
+  }
+
+  private synchronized List<Sample> listValidSamples() {
+    return samples.values().stream().filter(sample -> sample.startMicros >= resumeMicros).toList();
   }
 
   private long computeSkewMicros(Collection<Sample> current) {
@@ -162,20 +209,25 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
   }
 
   private void refreshSamples() {
-    long skewMicros = computeSkewMicros(List.copyOf(samples.values()));
+    long skewMicros = computeSkewMicros(listValidSamples());
     if (skewMicros != 0 && !wasSkewed) {
       LOG.error(describeSkew(skewMicros));
     }
     wasSkewed = skewMicros != 0;
-    var _ = requestSamples();
+    var _ = requestSamples(listReferenceIds());
   }
 
-  private List<CompletableFuture<Void>> requestSamples() {
+  /** Also drops the samples of former references. */
+  private List<String> listReferenceIds() {
     List<String> nodeIds = peerIds.isEmpty() ? selectWorkerIds() : peerIds;
     if (nodeIds.stream().anyMatch(samples::containsKey)) {
       samples.keySet().retainAll(nodeIds);
     }
-    return nodeIds.stream().map(this::requestSample).toList();
+    return nodeIds;
+  }
+
+  private Map<String, CompletableFuture<Boolean>> requestSamples(List<String> nodeIds) {
+    return nodeIds.stream().collect(Collectors.toMap(id -> id, this::requestSample));
   }
 
   /** Spreads the choice over the sorted ids, since neighbors often share a host and its clock. */
@@ -187,10 +239,10 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
         .toList();
   }
 
-  /** Concurrent callers share one call. It never completes exceptionally. */
-  private CompletableFuture<Void> requestSample(String nodeId) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
-    CompletableFuture<Void> pending = pendingCalls.putIfAbsent(nodeId, result);
+  /** Concurrent callers share one call. It completes with whether the node has answered. */
+  private CompletableFuture<Boolean> requestSample(String nodeId) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    CompletableFuture<Boolean> pending = pendingCalls.putIfAbsent(nodeId, result);
     if (pending != null) {
       return pending;
     }
@@ -198,14 +250,14 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
     var _ =
         transport
             .call(nodeId, new ReadClock())
-            .thenAccept(micros -> addSample(nodeId, micros, startMicros))
+            .thenAccept(reading -> addSample(nodeId, reading, startMicros))
             .whenComplete(
                 (_, error) -> {
                   if (error != null) {
                     discardDissentingSample(nodeId);
                   }
                   pendingCalls.remove(nodeId);
-                  result.complete(null);
+                  result.complete(error == null);
                 });
     return result;
   }
@@ -222,11 +274,25 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
   }
 
   /** A round trip that outlasts the tolerance, as across a pause, would confirm a skewed clock. */
-  private void addSample(String nodeId, long micros, long startMicros) {
+  private synchronized void addSample(String nodeId, ReadClock.Reading reading, long startMicros) {
     long endMicros = getMonotonicMicros();
-    if (endMicros - startMicros <= MAX_SKEW_MICROS) {
-      samples.put(nodeId, new Sample(micros - endMicros, micros - startMicros));
+    if (endMicros - startMicros > MAX_SKEW_MICROS) {
+      return;
     }
+    long baselineMicros = reading.monotonicMicros() - startMicros;
+    Baseline previous = baselines.get(nodeId);
+    if (previous != null
+        && previous.incarnation == reading.incarnation()
+        && reading.monotonicMicros() - endMicros - previous.offsetMicros < MIN_PAUSE_MICROS) {
+      baselineMicros = Math.min(baselineMicros, previous.offsetMicros);
+    } else {
+      resumeMicros = endMicros;
+    }
+    samples.put(
+        nodeId,
+        new Sample(
+            reading.epochMicros() - endMicros, reading.epochMicros() - startMicros, startMicros));
+    baselines.put(nodeId, new Baseline(reading.incarnation(), baselineMicros));
   }
 
   private long getMonotonicMicros() {
