@@ -87,9 +87,11 @@ public final class Coordinator implements AutoCloseable {
                 config.getCoordinatorIds(),
                 config.timing(),
                 () -> catalog.getLocalState().placement(),
+                node.getFence()::fetchReplaced,
                 System::nanoTime,
                 node.getClock()::getEpochMillis));
-    catalog.setLeaseChecks(lease::createSnapshotCheck);
+    catalog.setLeaseChecks(
+        quorum -> lease.createSnapshotCheck(() -> node.getFence().isAnyReplaced(quorum)));
     node.addService(new LeaderIsolationMonitor(node, catalog, membership));
     node.addService(new LeaderLinkMonitor(node, catalog, membership));
     DiskRecordService.registerHandlers(transport, node.getDisks().getFirst(), catalog);

@@ -10,7 +10,10 @@ import dev.trivet.catalog.Change;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Futures;
+import dev.trivet.io.message.MessageId;
+import dev.trivet.io.message.Request;
 import dev.trivet.io.network.Credential;
+import dev.trivet.io.network.NetworkFault;
 import dev.trivet.io.network.Transport;
 import dev.trivet.io.network.TransportConfig;
 import dev.trivet.node.Node;
@@ -36,6 +39,33 @@ class ReplacedCoordinatorTest extends LoadFixture {
   record ProcessId(String nodeId, long incarnation) {}
 
   record Processes(Set<ProcessId> current, Set<ProcessId> displaced, Set<ProcessId> replaced) {}
+
+  @MessageId("fence.add_replaced")
+  record AddReplaced(Set<ProcessId> processes) implements Request<Void> {}
+
+  /** Bug 3040. Only the worker knows of the successor, and its announcement is lost. */
+  @Test
+  void goneCoordinatorServesNothingWithAReplacedProcess() {
+    String goneId = "coordinator-1";
+    String workerId = "worker-0";
+    startCluster(InProcessOptions.ofWorkers(1).withCoordinatorCount(3));
+    ProcessId replaced = waitUntilRecorded(workerId);
+    OLD_IDS.forEach(id -> createTable(id, "before " + id));
+    cluster.killNode("coordinator-2");
+    Transport worker = cluster.getNode(workerId).getTransport();
+    cluster.partitionNodes(Set.of(workerId));
+    Futures.await(worker.call(workerId, new AddReplaced(Set.of(replaced))));
+    InProcessCluster.waitUntil(
+        "the worker has announced it", () -> readProcesses(workerId).replaced.contains(replaced));
+
+    worker.disconnect(goneId, "the partition has outlasted the connection");
+    cluster.setNetworkFault(workerId, NetworkFault.ofPartition(Set.of(COORDINATOR)));
+    cluster.setNetworkFault(goneId, NetworkFault.NONE);
+
+    InProcessCluster.waitUntil(
+        "it refuses the replaced process", () -> readProcesses(goneId).replaced.contains(replaced));
+    assertThatThrownBy(() -> createTable(goneId, "after")).hasMessageContaining("has no quorum");
+  }
 
   /** Its successor has stopped, so no connected process of the same node id keeps it out. */
   @Test

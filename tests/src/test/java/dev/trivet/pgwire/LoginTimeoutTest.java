@@ -25,7 +25,7 @@ class LoginTimeoutTest {
         client.execute("CREATE USER analyst PASSWORD 'secret'");
       }
       Coordinator coordinator = cluster.getCoordinator("coordinator-0");
-      ((RaftCatalog) coordinator.getCatalog()).setLeaseChecks(() -> lease::join);
+      ((RaftCatalog) coordinator.getCatalog()).setLeaseChecks(_ -> lease::join);
       InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
       try (PgServer server =

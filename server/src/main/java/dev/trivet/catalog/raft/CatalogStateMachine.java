@@ -47,6 +47,7 @@ final class CatalogStateMachine extends BaseStateMachine {
   private volatile boolean hasStorageFailed;
   private volatile boolean needsRewrite;
   private volatile @Nullable SnapshotWrite runningWrite;
+  private volatile long lastChangeIndex = RaftLog.INVALID_LOG_INDEX;
   private long snapshotRetryIndex;
   private long logBytesSinceSnapshot;
 
@@ -67,6 +68,11 @@ final class CatalogStateMachine extends BaseStateMachine {
 
   CatalogImage getImage() {
     return image;
+  }
+
+  /** Returns the log index of the last catalog entry that this process has applied, or -1. */
+  long getLastChangeIndex() {
+    return lastChangeIndex;
   }
 
   boolean hasStorageFailed() {
@@ -157,6 +163,7 @@ final class CatalogStateMachine extends BaseStateMachine {
     CatalogImage.Transition transition =
         image.applyEntry(StoredFormat.decode(bytes, CatalogEntry.class));
     image = transition.image();
+    lastChangeIndex = logEntry.getIndex();
     logBytesSinceSnapshot += bytes.length;
     notifyTermIndexUpdated(logEntry.getTerm(), logEntry.getIndex());
     return CompletableFuture.completedFuture(

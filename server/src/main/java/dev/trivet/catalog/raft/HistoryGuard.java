@@ -101,11 +101,29 @@ final class HistoryGuard {
     }
   }
 
+  /**
+   * Throws if a candidate's log ends before an applied entry. Its last term can still be the
+   * highest, after elections in a quorum with a replaced process.
+   */
+  void checkCandidate(TermIndex lastEntry) {
+    if (lastEntry.getIndex() < stateMachine.getLastChangeIndex()
+        && lastEntry.getTerm() > stateMachine.getLastAppliedTermIndex().getTerm()) {
+      throw new TrivetException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the candidate's log ends at %s, before a committed entry of %s"
+              .formatted(lastEntry, nodeId));
+    }
+  }
+
   /** Throws if {@code request} would replace a committed entry of {@code log}. */
   void checkAppend(AppendEntriesRequestProto request, RaftLog log) {
+    // Ratis itself rejects the leader of an earlier term.
+    long lastIndex =
+        request.getLeaderTerm() < stateMachine.getLastAppliedTermIndex().getTerm()
+            ? committedIndex
+            : Math.max(committedIndex, stateMachine.getLastChangeIndex());
     for (LogEntryProto entry : request.getEntriesList()) {
-      TermIndex stored =
-          entry.getIndex() <= committedIndex ? log.getTermIndex(entry.getIndex()) : null;
+      TermIndex stored = entry.getIndex() <= lastIndex ? log.getTermIndex(entry.getIndex()) : null;
       if (stored != null && stored.getTerm() != entry.getTerm()) {
         throw new TrivetException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

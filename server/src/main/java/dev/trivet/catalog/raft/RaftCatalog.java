@@ -22,8 +22,9 @@ import dev.trivet.storage.table.Groups;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -32,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
   private final MemberSupervisor supervisor;
   private final SnapshotLeases leases = new SnapshotLeases();
   private volatile Consumer<Set<Long>> rollbackCheck = _ -> {};
-  private volatile Supplier<Runnable> leaseChecks = () -> () -> {};
+  private volatile Function<Map<String, Long>, Runnable> leaseChecks = _ -> () -> {};
   private volatile CatalogClock catalogClock;
   private volatile long limitBytes = CatalogSizeLimit.DEFAULT_BYTES;
   private volatile boolean hasCaughtUp;
@@ -99,17 +99,17 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
 
   @Override
   public CatalogSnapshot openSnapshot() {
-    Set<Long> incarnations = new HashSet<>();
+    Map<String, Long> incarnations = new HashMap<>();
     CatalogSnapshot leased =
         leases.openSnapshot(
             getLocalState(), () -> retryOnLeader(attempt -> readState(attempt, incarnations)));
     hasCaughtUp = true;
-    Runnable leaseCheck = leaseChecks.get();
+    Runnable leaseCheck = leaseChecks.apply(incarnations);
     return new CatalogSnapshot(
         leased.getState(),
         leased::close,
         () -> {
-          rollbackCheck.accept(incarnations);
+          rollbackCheck.accept(Set.copyOf(incarnations.values()));
           leaseCheck.run();
         });
   }
@@ -232,8 +232,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     rollbackCheck = check;
   }
 
-  /** Sets the source of each new snapshot's check that this coordinator may serve it. */
-  public void setLeaseChecks(Supplier<Runnable> checks) {
+  /**
+   * Sets the source of each new snapshot's check that this coordinator may serve it. It gets the
+   * incarnations of the confirming quorum, by node id.
+   */
+  public void setLeaseChecks(Function<Map<String, Long>, Runnable> checks) {
     leaseChecks = checks;
   }
 
@@ -313,7 +316,7 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
    * needed. A restored catalog has thereby diverged from the one that it replaces before anyone
    * reads it. As a mere prefix, it would look like an old copy that must catch up.
    */
-  private CatalogState readState(Attempt attempt, Set<Long> incarnations) {
+  private CatalogState readState(Attempt attempt, Map<String, Long> incarnations) {
     CatalogState state = awaitLeaderVersion(attempt, incarnations);
     if (hasSavedOwnEntry || state.version() == 0) {
       return state;
@@ -335,10 +338,11 @@ public final class RaftCatalog implements Catalog, AutoCloseable {
     return state.history().lastVersions().containsKey(startOffset);
   }
 
-  /** Adds the confirming quorum to {@code incarnations}. */
-  private CatalogState awaitLeaderVersion(Attempt attempt, Set<Long> incarnations) {
+  /** Sets {@code incarnations} to the confirming quorum. */
+  private CatalogState awaitLeaderVersion(Attempt attempt, Map<String, Long> incarnations) {
     RaftMember.ConfirmedVersion confirmed = callLeader(attempt, new ReadVersion());
-    incarnations.addAll(confirmed.incarnations());
+    incarnations.clear();
+    incarnations.putAll(confirmed.incarnations());
     long version = confirmed.version();
     // Asking again would name a newer version, which a copy that lags might never reach in time.
     do {

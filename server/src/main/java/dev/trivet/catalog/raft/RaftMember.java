@@ -15,11 +15,10 @@ import dev.trivet.io.network.Transport;
 import dev.trivet.node.PeriodicTask;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -69,8 +68,8 @@ final class RaftMember implements AutoCloseable {
   @MessageId("raft.read_version")
   record ReadVersion() implements Request<ConfirmedVersion> {}
 
-  /** A version, and the incarnations of the quorum that has confirmed it. */
-  record ConfirmedVersion(long version, Set<Long> incarnations) {}
+  /** A version, and the incarnations of the quorum that has confirmed it, by node id. */
+  record ConfirmedVersion(long version, Map<String, Long> incarnations) {}
 
   /** To a follower: returns its incarnation, or fails if it knows of a later term. */
   @MessageId("raft.confirm_leader")
@@ -413,8 +412,8 @@ final class RaftMember implements AutoCloseable {
     long term = info.getCurrentTerm();
     checkLeadership();
     long commitIndex = division.getRaftLog().getLastCommittedIndex();
-    Set<Long> incarnations =
-        awaitMajority(transport.callAll(peerIds, new ConfirmLeader(term)).values());
+    Map<String, Long> incarnations =
+        awaitMajority(transport.callAll(peerIds, new ConfirmLeader(term)));
     if (info.getCurrentTerm() != term || !stateMachine.awaitLogIndex(commitIndex, requestTimeout)) {
       throw new TrivetException(SqlState.CANNOT_CONNECT_NOW, "leader of term " + term + " ended");
     }
@@ -426,24 +425,25 @@ final class RaftMember implements AutoCloseable {
     return new ConfirmedVersion(version, incarnations);
   }
 
-  private Set<Long> awaitMajority(Collection<CompletableFuture<Long>> confirmations) {
+  private Map<String, Long> awaitMajority(Map<String, CompletableFuture<Long>> confirmations) {
     AtomicInteger missingCount = new AtomicInteger((peerIds.size() + 1) / 2);
-    Set<Long> incarnations = ConcurrentHashMap.newKeySet();
-    incarnations.add(transport.getIncarnation());
+    Map<String, Long> incarnations = new ConcurrentHashMap<>();
+    incarnations.put(transport.getNodeId(), transport.getIncarnation());
     CompletableFuture<Boolean> majority = new CompletableFuture<>();
-    for (CompletableFuture<Long> confirmation : confirmations) {
+    for (Map.Entry<String, CompletableFuture<Long>> confirmation : confirmations.entrySet()) {
       var _ =
           confirmation
-              .thenApply(incarnations::add)
+              .getValue()
+              .thenAccept(incarnation -> incarnations.put(confirmation.getKey(), incarnation))
               .thenApply(_ -> missingCount.decrementAndGet() == 0 && majority.complete(true));
     }
     try {
       if (!peerIds.isEmpty()) {
         Futures.await(majority, requestTimeout);
       }
-      return Set.copyOf(incarnations);
+      return Map.copyOf(incarnations);
     } finally {
-      confirmations.forEach(confirmation -> confirmation.cancel(false));
+      confirmations.values().forEach(confirmation -> confirmation.cancel(false));
     }
   }
 

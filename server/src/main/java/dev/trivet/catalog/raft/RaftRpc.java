@@ -306,6 +306,7 @@ final class RaftRpc implements ServerFactory, RaftServerRpc {
       case VOTE -> {
         RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message.protobuf);
         checkCandidate(request);
+        history.checkCandidate(TermIndex.valueOf(request.getCandidateLastEntry()));
         guard.checkSender(request.getServerRequest(), request.getCandidateTerm());
         yield request.getPreVote() ? server.requestVote(request) : storeVote(server, request);
       }

@@ -19,6 +19,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -33,6 +36,10 @@ import org.jspecify.annotations.Nullable;
  * successors serve only after all workers but such a set have connected to them, so too few still
  * grant to the old pair.
  *
+ * <p>One replaced process is also a quorum with a coordinator that was declared gone, to which the
+ * workers still grant. So a grant counts only once the grantor's list of replaced processes is
+ * known here, and a snapshot that one of them has confirmed is refused.
+ *
  * <p>Nodes keep no connection with a replaced process, so any round trip is a grant. It counts from
  * the start of the round trip, on this process's clock, and ends with the connection. Workers grant
  * by their heartbeats, and coordinators by answering pings. All grants end when the time of day
@@ -45,6 +52,7 @@ public final class CoordinatorLease implements AutoCloseable {
   private final Membership membership;
   private final List<String> peerIds;
   private final Supplier<@Nullable Placement> placements;
+  private final Function<String, CompletableFuture<Void>> fetchReplaced;
   private final LongSupplier getNanoTime;
   private final LongSupplier getEpochMillis;
   private final long durationNanos;
@@ -69,11 +77,13 @@ public final class CoordinatorLease implements AutoCloseable {
       List<String> coordinatorIds,
       NodeConfig.Timing timing,
       Supplier<@Nullable Placement> placements,
+      Function<String, CompletableFuture<Void>> fetchReplaced,
       LongSupplier getNanoTime,
       LongSupplier getEpochMillis) {
     this.transport = transport;
     this.membership = membership;
     this.placements = placements;
+    this.fetchReplaced = fetchReplaced;
     this.getNanoTime = getNanoTime;
     peerIds = coordinatorIds.stream().filter(id -> !id.equals(transport.getNodeId())).toList();
     this.getEpochMillis = getEpochMillis;
@@ -84,7 +94,10 @@ public final class CoordinatorLease implements AutoCloseable {
     epochOffsetNanos = TimeUnit.MILLISECONDS.toNanos(getEpochMillis.getAsLong()) - expiryNanos;
     renewals =
         new PeriodicTask("coordinator-lease", timing.heartbeatInterval(), this::pingCoordinators);
-    membership.setEchoListener(this::addGrant);
+    membership.setEchoListener(
+        (nodeId, startNanos) -> {
+          var _ = acceptGrant(nodeId, startNanos);
+        });
     transport.addDisconnectListener((nodeId, _) -> removeGrant(nodeId));
     renewals.start();
   }
@@ -103,7 +116,24 @@ public final class CoordinatorLease implements AutoCloseable {
    * moment after that.
    */
   public Runnable createSnapshotCheck() {
-    return isHeld() ? () -> {} : this::awaitLease;
+    return createSnapshotCheck(() -> false);
+  }
+
+  /** Also fails if {@code isQuorumReplaced} holds at that moment. */
+  public Runnable createSnapshotCheck(BooleanSupplier isQuorumReplaced) {
+    AtomicBoolean hasPassed = new AtomicBoolean(isHeld() && !isQuorumReplaced.getAsBoolean());
+    return () -> {
+      if (!hasPassed.get()) {
+        awaitLease();
+        if (isQuorumReplaced.getAsBoolean()) {
+          throw new TrivetException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "coordinator %s has formed a quorum with a replaced process; use another coordinator"
+                  .formatted(transport.getNodeId()));
+        }
+        hasPassed.set(true);
+      }
+    };
   }
 
   @Override
@@ -171,13 +201,17 @@ public final class CoordinatorLease implements AutoCloseable {
     var _ =
         transport
             .call(nodeId, new Ping())
-            .thenRun(() -> addGrant(nodeId, startNanos))
+            .thenCompose(_ -> acceptGrant(nodeId, startNanos))
             .whenComplete(
                 (_, error) -> {
                   pendingPings.remove(nodeId);
                   ping.complete(error == null);
                 });
     return ping;
+  }
+
+  private CompletableFuture<Void> acceptGrant(String nodeId, long startNanos) {
+    return fetchReplaced.apply(nodeId).thenRun(() -> addGrant(nodeId, startNanos));
   }
 
   private synchronized void addGrant(String nodeId, long startNanos) {

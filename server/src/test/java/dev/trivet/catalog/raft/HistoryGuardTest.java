@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,13 +111,35 @@ class HistoryGuardTest extends RaftGroupFixture {
             .build();
     RaftMessage message = new RaftMessage(Operation.APPEND, request.toByteArray());
 
-    waitUntil(
-        () ->
-            assertThatThrownBy(() -> Futures.await(leader.call(FIRST, message)))
-                .actual()
-                .toString()
-                .contains("the leader lacks the committed entry"));
+    waitForError(leader, message, "the leader lacks the committed entry");
     assertThat(findSegment(FIRST, "kept")).exists();
+  }
+
+  /** Bug 3040. The peer has won elections with a replaced process, so its terms are the highest. */
+  @Test
+  void peerOfALaterTermReplacesNoEntryAppliedSinceTheStart() {
+    startGroup("");
+    createView(FIRST, "kept");
+    assertViews(memberIds, "kept");
+    Transport peer = members.get(SECOND).transport();
+    RequestVoteRequestProto vote =
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(createHeader(SECOND))
+            .setPreVote(true)
+            .setCandidateTerm(1000)
+            .setCandidateLastEntry(TermIndex.valueOf(1000, 0).toProto())
+            .build();
+    AppendEntriesRequestProto append =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(createHeader(SECOND))
+            .setLeaderTerm(1000)
+            .addEntries(LogEntryProto.newBuilder().setTerm(1000))
+            .build();
+
+    waitForError(
+        peer, new RaftMessage(Operation.VOTE, vote.toByteArray()), "before a committed entry");
+    waitForError(
+        peer, new RaftMessage(Operation.APPEND, append.toByteArray()), "lacks the committed entry");
   }
 
   @Test
@@ -126,6 +150,16 @@ class HistoryGuardTest extends RaftGroupFixture {
     stopMember(SECOND);
     startMember(SECOND);
     assertViews(memberIds, "kept");
+  }
+
+  /** Fails if the first member accepts {@code message} before it gives the error. */
+  private static void waitForError(Transport sender, RaftMessage message, String expectedError) {
+    waitUntil(
+        () ->
+            assertThatThrownBy(() -> Futures.await(sender.call(FIRST, message)))
+                .actual()
+                .toString()
+                .contains(expectedError));
   }
 
   private void createLoneLog(String viewName) throws IOException {

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntUnaryOperator;
@@ -49,6 +50,7 @@ class CoordinatorLeaseTest {
   private final HeartbeatMonitor monitor =
       new HeartbeatMonitor(transport, MONITOR_TIMING, 1, () -> {}, nowNanos::get);
   private final Map<String, HeartbeatReply> lastReplies = new HashMap<>();
+  private CompletableFuture<Void> replacedFetch = CompletableFuture.completedFuture(null);
   private long sequence;
 
   @Test
@@ -66,6 +68,23 @@ class CoordinatorLeaseTest {
 
       sendHeartbeats(3);
       assertThat(lease.isHeld()).isTrue();
+    }
+  }
+
+  /** Bug 3040. */
+  @Test
+  void grantsThatRevealAReplacedQuorumConfirmNoSnapshotOfIt() {
+    replacedFetch = new CompletableFuture<>();
+    try (CoordinatorLease lease = openLease(3)) {
+      sendHeartbeats(3);
+      sendHeartbeats(3);
+      assertThat(lease.isHeld()).isFalse();
+      Runnable check = lease.createSnapshotCheck(replacedFetch::isDone);
+
+      replacedFetch.complete(null);
+
+      assertThat(lease.isHeld()).isTrue();
+      assertThatThrownBy(check::run).hasMessageContaining("quorum with a replaced process");
     }
   }
 
@@ -211,6 +230,7 @@ class CoordinatorLeaseTest {
         List.of("a", "b", "c"),
         TIMING,
         () -> placement,
+        _ -> replacedFetch,
         nowNanos::get,
         () -> (nowNanos.get() + suspendedNanos.get()) / 1_000_000);
   }

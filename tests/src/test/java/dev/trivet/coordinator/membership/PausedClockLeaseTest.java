@@ -9,6 +9,7 @@ import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.NodeConfig.Timing;
 import dev.trivet.node.NodeMessages.Ping;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class PausedClockLeaseTest {
@@ -22,7 +23,14 @@ class PausedClockLeaseTest {
       Membership membership = new HeartbeatMonitor(local, Timing.DEFAULT, 1, () -> {}, () -> 0);
       try (CoordinatorLease lease =
           new CoordinatorLease(
-              local, membership, List.of("a", "b"), Timing.DEFAULT, () -> null, () -> 0, () -> 0)) {
+              local,
+              membership,
+              List.of("a", "b"),
+              Timing.DEFAULT,
+              () -> null,
+              _ -> CompletableFuture.completedFuture(null),
+              () -> 0,
+              () -> 0)) {
         InProcessCluster.waitUntil("the lease is held", lease::isHeld);
 
         peer.setPeerCheck((_, _) -> false);
