@@ -25,8 +25,7 @@ Each schema has default privileges. The entries were applied in one process. The
 32 cores, and the second is the thread's CPU time, so the ratios are too high by a small factor.
 
 **What remains.** A change of a table's loads still reads its loads and its history, which [have bounds](../../docs/internals/catalog.md#size).
-An entry with 5,000 separate changes of one table, such as one label each, takes 1.3 s. Its transaction applies the earlier changes again at each
-statement, so it needs an estimated half hour to get there. A `DROP OWNED` that removes all 1.5 million default privileges takes 5 s.
+[Bug 3130](bug-3130-repeated-changes-of-one-object.md) covers repeated changes of one object, and a `DROP OWNED` of many default privileges.
 
 **Test.** `EntryCostTest` compares allocated bytes, which do not depend on the host's speed. Three of its cases fail without the fix.
 `CatalogLimitTest.defaultPrivilegesAreChargedForEachSchema` covers the charge.

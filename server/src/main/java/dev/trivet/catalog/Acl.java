@@ -101,26 +101,31 @@ public record Acl(List<Grant> grants) {
 
   /** Returns whether one of {@code added} gives an option to a role that its grantor depends on. */
   boolean wouldFormCycle(List<Grant> added, long ownerId) {
+    return listCycleCandidates(added, ownerId).stream()
+        .anyMatch(grant -> wouldFormCycle(grant, ownerId));
+  }
+
+  /** Returns those of {@code added} for each of which {@link #wouldFormCycle} reads all grants. */
+  List<Grant> listCycleCandidates(List<Grant> added, long ownerId) {
     Set<Long> grantorIds = grants.stream().map(Grant::grantorId).collect(Collectors.toSet());
     // The answer is the same for all grantees that have granted nothing.
     Set<Holder> checked = new HashSet<>();
     return added.stream()
-        .filter(Grant::grantable)
+        .filter(grant -> grant.grantable && grant.grantorId != ownerId)
         .filter(
             grant ->
                 grant.granteeId == grant.grantorId
                     || grantorIds.contains(grant.granteeId)
                     || checked.add(new Holder(grant.grantorId, grant.privilege)))
-        .anyMatch(grant -> wouldFormCycle(grant, ownerId));
+        .toList();
   }
 
   private boolean wouldFormCycle(Grant grant, long ownerId) {
-    return grant.grantorId != ownerId
-        && !removeGrantee(grant.granteeId)
-            .addGrants(List.of(grant))
-            .removeAbandonedGrants(ownerId)
-            .grants
-            .contains(grant);
+    return !removeGrantee(grant.granteeId)
+        .addGrants(List.of(grant))
+        .removeAbandonedGrants(ownerId)
+        .grants
+        .contains(grant);
   }
 
   Acl replaceRole(long oldId, long newId) {

@@ -9,6 +9,13 @@ import java.util.List;
  * option.
  */
 public record AclEdit(List<Acl.Grant> grants, boolean revoke, boolean cascade) {
+  /** Returns how many grants the check for cycles reads in {@link #applyTo}. */
+  long countCycleCheckGrants(Acl acl, long ownerId) {
+    return revoke || grants.stream().noneMatch(Acl.Grant::grantable)
+        ? 0
+        : (long) acl.listCycleCandidates(grants, ownerId).size() * acl.grants().size();
+  }
+
   Acl applyTo(Acl acl, long ownerId) {
     Acl edited = revoke ? acl.removeGrants(grants) : acl.addGrants(grants);
     Acl connected = edited.removeAbandonedGrants(ownerId);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 
 /**
  * A table's most recent loads in commit order, so that the rows added since a {@link
@@ -45,10 +46,15 @@ public record AppendLog(List<Append> entries) {
   /** The bounds of a column in new rows, and its upper bound in all earlier rows. */
   public record ColumnRange(int columnIndex, long minimum, long maximum, long previousMaximum) {}
 
-  /** Returns the log after {@code commit} has added its loads to {@code table}. */
-  AppendLog addCommit(Table table, Change.CommitLoads commit, long version) {
+  /**
+   * Returns the log after {@code commit} has added its loads to {@code table}.
+   *
+   * @param getMaximum by column index, an upper bound of the earlier rows
+   */
+  AppendLog addCommit(
+      Table table, Change.CommitLoads commit, long version, IntToLongFunction getMaximum) {
     List<Append> extended = new ArrayList<>(endsAt(table) ? entries : List.of());
-    List<ColumnRange> ranges = findRanges(table, commit.statistics());
+    List<ColumnRange> ranges = findRanges(table.layout(), commit.statistics(), getMaximum);
     for (StoredLoad load : commit.loads()) {
       if (load.rowCount() > 0) {
         extended.add(
@@ -102,8 +108,8 @@ public record AppendLog(List<Append> entries) {
     return !entries.isEmpty() && entries.getLast().version == table.rowsVersion();
   }
 
-  private static List<ColumnRange> findRanges(Table table, TableStatistics added) {
-    TableLayout layout = table.layout();
+  private static List<ColumnRange> findRanges(
+      TableLayout layout, TableStatistics added, IntToLongFunction getMaximum) {
     List<ColumnRange> ranges = new ArrayList<>();
     for (int index = 0;
         index < Math.min(layout.columns().size(), added.columns().size());
@@ -112,7 +118,7 @@ public record AppendLog(List<Append> entries) {
       if ((index == layout.sortIndex() || layout.keyIndexes().contains(index))
           && added.types().get(index).isOrderedLong()
           && !domain.nullable()) {
-        long previousMaximum = table.statistics().columns().get(index).domain().maximum();
+        long previousMaximum = getMaximum.applyAsLong(index);
         ranges.add(new ColumnRange(index, domain.minimum(), domain.maximum(), previousMaximum));
       }
     }

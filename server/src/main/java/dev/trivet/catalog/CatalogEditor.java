@@ -5,12 +5,15 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.node.DiskRecord;
 import dev.trivet.storage.table.CatalogHistory;
+import dev.trivet.storage.table.Deletions;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredColumns;
 import dev.trivet.storage.table.StoredLoad;
+import dev.trivet.storage.table.TableLayout;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +35,17 @@ final class CatalogEditor {
   private final List<Precondition> preconditions = new ArrayList<>();
   private final List<Change.VerifyLabel> verifiedLabels = new ArrayList<>();
   private final RefreshEditor refreshes;
+  private final EntryCost cost;
+
+  /** By table id. Until {@link #finishLoads}, {@link #tables} lacks their changes. */
+  private final Map<Long, LoadsEditor> loadsEditors = new LinkedHashMap<>();
+
+  /** By table id and load id, the moves that {@link #finishMoves} has yet to apply. */
+  private final Map<Long, Map<Long, List<Change.MoveReplicas>>> moves = new LinkedHashMap<>();
+
+  /** By table id, the deletions of each load in {@link #initialState}. */
+  private final Map<Long, Map<Long, Deletions>> initialDeletions = new HashMap<>();
+
   private final long version;
   private final long entryId;
   private final WorkingMap<String, Table> tables;
@@ -50,14 +64,15 @@ final class CatalogEditor {
   private boolean hasDeletedRows;
   private boolean lacksSingleRecord;
 
-  CatalogEditor(CatalogState state, long idOffset, long clockMicros) {
+  CatalogEditor(CatalogState state, long idOffset, long clockMicros, EntryCost cost) {
+    this.cost = cost;
     initialState = state;
     version = state.version() + 1;
     entryId = idOffset + version;
     history = state.history().withEntry(idOffset, version);
     foreignNodeIds = state.foreignNodeIds();
     placement = state.placement();
-    objects = new ObjectEditor(state);
+    objects = new ObjectEditor(state, cost);
     tables = objects.tables();
     retention = new RetentionEditor(state.retention(), objects, clockMicros);
     refreshes = new RefreshEditor(state, objects);
@@ -83,8 +98,23 @@ final class CatalogEditor {
   void applyChanges(List<? extends Change> changes, Runnable checkpoint) {
     for (Change change : changes) {
       checkpoint.run();
+      switch (change) {
+        case Change.Require _,
+            Change.RequireEpoch _,
+            Change.RequireRunning _,
+            Change.VerifyLabel _,
+            Change.SkipLoad _ -> {}
+        case Change.CommitLoads _, Change.DeleteRows _ -> finishMoves();
+        case Change.MoveReplicas _ -> finishLoads();
+        default -> {
+          finishLoads();
+          finishMoves();
+        }
+      }
       applyChange(change, checkpoint);
     }
+    finishLoads();
+    finishMoves();
   }
 
   private void applyChange(Change change, Runnable checkpoint) {
@@ -144,8 +174,7 @@ final class CatalogEditor {
       case Change.DeleteRows delete -> deleteRows(delete);
       case Change.RenameTable(long tableId, long schemaId, String newName) ->
           renameTable(getTable(tables, tableId), schemaId, newName);
-      case Change.AddColumn add ->
-          putTable(ColumnEdits.addColumn(getTable(tables, add.tableId()), add.column(), retention));
+      case Change.AddColumn add -> addColumn(getTable(tables, add.tableId()), add.column());
       case Change.RedefineTable redefine ->
           putTable(
               ColumnEdits.redefineTable(getTable(tables, redefine.tableId()), redefine, retention));
@@ -160,7 +189,7 @@ final class CatalogEditor {
     // The label's error comes first: it tells the client that a retry is not needed.
     checkSkippedLoad();
     preconditions.forEach(precondition -> precondition.checkState(initialState));
-    verifiedLabels.forEach(this::storeChecksum);
+    storeChecksums();
     refreshes.finishEntry();
     ColumnEdits.removeDanglingKeys(tables, initialState.tables());
     Retention newRetention = retention.buildRetention();
@@ -229,7 +258,11 @@ final class CatalogEditor {
   }
 
   private void addPrecondition(Precondition precondition) {
-    if (precondition.precedesChanges()) {
+    if (precondition instanceof Precondition.SameDeletions same) {
+      Table table = getTable(initialState.tables(), same.tableId());
+      same.checkDeletions(
+          table, initialDeletions.computeIfAbsent(table.id(), _ -> table.getDeletions()));
+    } else if (precondition.precedesChanges()) {
       precondition.checkState(initialState);
     } else {
       preconditions.add(precondition);
@@ -256,15 +289,22 @@ final class CatalogEditor {
   }
 
   /** A label from before format 5 takes the checksum of its first repetition that has rows. */
-  private void storeChecksum(Change.VerifyLabel verify) {
-    LabeledRows rows = verify.rows();
-    LabelCommit owner = labels.get(rows.label());
-    if (owner != null
-        && rows.checksum() != null
-        && !owner.checksums().containsKey(rows.tableId())
-        && (!verify.isSkipped() || rows.checksum().rowCount() > 0)) {
-      labels.put(rows.label(), owner.withChecksum(rows.tableId(), rows.checksum()));
+  private void storeChecksums() {
+    Map<String, Map<Long, RowChecksum>> checksums = new LinkedHashMap<>();
+    for (Change.VerifyLabel verify : verifiedLabels) {
+      LabeledRows rows = verify.rows();
+      LabelCommit owner = labels.get(rows.label());
+      if (owner != null
+          && rows.checksum() != null
+          && !owner.checksums().containsKey(rows.tableId())
+          && (!verify.isSkipped() || rows.checksum().rowCount() > 0)) {
+        checksums
+            .computeIfAbsent(rows.label(), _ -> new HashMap<>())
+            .putIfAbsent(rows.tableId(), rows.checksum());
+      }
     }
+    checksums.forEach(
+        (label, added) -> labels.computeIfPresent(label, (_, owner) -> owner.withChecksums(added)));
   }
 
   private void restoreLabels(Change.RestoreLabels restore) {
@@ -273,7 +313,13 @@ final class CatalogEditor {
         .forEach((label, commit) -> labels.merge(label, commit, LabelCommit::addTablesOf));
   }
 
+  private void addColumn(Table table, TableLayout.ColumnLayout column) {
+    cost.countColumnEdit(table, retention.editHistory(table).getLoadCount());
+    putTable(ColumnEdits.addColumn(table, column, retention));
+  }
+
   private void dropColumn(Table table, int columnIndex) {
+    cost.countColumnEdit(table, retention.editHistory(table).getLoadCount());
     // An entry from before format 5 verifies no label, and must replay with its original outcome.
     hasDeletedRows |= !verifiedLabels.isEmpty() && hasPermanentRows(table);
     putTable(ColumnEdits.dropColumn(table, columnIndex, retention));
@@ -327,7 +373,11 @@ final class CatalogEditor {
     hasDeletedRows |= hasPermanentRows(table);
     boolean hasRows = !table.loads().isEmpty();
     putTable(LoadEdits.removeRows(table).withRowsVersion(hasRows ? version : table.rowsVersion()));
-    retention.editHistory(table).recordRemoval(table, getTable(tables, table.id()));
+    HistoryEditor tableHistory = retention.editHistory(table);
+    tableHistory.recordRemovedLoads(table, getTable(tables, table.id()));
+    if (hasRows) {
+      tableHistory.recordRemovedStatistics(table.statistics());
+    }
   }
 
   private void abortLoad(long loadId) {
@@ -367,7 +417,7 @@ final class CatalogEditor {
       return;
     }
     Table table = getTable(tables, tableId);
-    List<StoredLoad> loads = new ArrayList<>(table.loads());
+    List<StoredLoad> loads = new ArrayList<>();
     for (int i = 0; i < commit.loads().size(); i++) {
       StoredLoad load = commit.loads().get(i);
       LoadRecord record =
@@ -384,17 +434,18 @@ final class CatalogEditor {
         loads.add(marksRows ? assignLabelId(load, record) : load);
       }
     }
-    HistoryEditor tableHistory = retention.editHistory(table);
-    loads.stream()
-        .skip(table.loads().size())
-        .map(StoredLoad::loadId)
-        .forEach(tableHistory::recordLoad);
     commit.replicaMaps().forEach(map -> replicaMaps.putIfAbsent(map.id(), map));
-    putTable(
-        table
-            .withLoads(loads, table.statistics().merge(commit.statistics()))
-            .withAppendLog(table.appendLog().addCommit(table, commit, version))
-            .withRowsVersion(loads.size() > table.loads().size() ? version : table.rowsVersion()));
+    editLoads(table).addLoads(commit, loads);
+  }
+
+  private LoadsEditor editLoads(Table table) {
+    return loadsEditors.computeIfAbsent(
+        table.id(), _ -> new LoadsEditor(table, retention.editHistory(table), cost, version));
+  }
+
+  private void finishLoads() {
+    loadsEditors.values().forEach(editor -> putTable(editor.buildTable()));
+    loadsEditors.clear();
   }
 
   private StoredLoad assignLabelId(StoredLoad load, LoadRecord record) {
@@ -424,11 +475,8 @@ final class CatalogEditor {
     hasDeletedRows |= !isTemporary(delete.tableId());
     checkSkippedLoad();
     runningLoads.remove(delete.load().loadId());
-    Table table = getTable(tables, delete.tableId());
-    Table changed = LoadEdits.deleteRows(table, delete).withRowsVersion(version);
-    retention.editHistory(table).recordLoad(delete.load().loadId());
-    retention.editHistory(table).recordRemoval(table, changed);
-    putLoads(changed, delete.replicas());
+    editLoads(getTable(tables, delete.tableId())).deleteRows(delete);
+    replicaMaps.putIfAbsent(delete.replicas().id(), delete.replicas());
   }
 
   /** To a transaction that has read {@code newName}, these are other rows. */
@@ -443,11 +491,24 @@ final class CatalogEditor {
   }
 
   private void moveReplicas(Change.MoveReplicas move) {
-    UnaryOperator<StoredLoad> mover = load -> LoadEdits.moveReplicas(load, move);
     replicaMaps.putIfAbsent(move.replicas().id(), move.replicas());
-    if (!retention.mapStoredLoads(move.tableId(), mover)) {
-      putTable(getTable(tables, move.tableId()).mapStoredLoads(mover));
-    }
+    moves
+        .computeIfAbsent(move.tableId(), _ -> new HashMap<>())
+        .computeIfAbsent(move.loadId(), _ -> new ArrayList<>())
+        .add(move);
+  }
+
+  private void finishMoves() {
+    moves.forEach(
+        (tableId, movesByLoad) -> {
+          UnaryOperator<StoredLoad> mover =
+              load ->
+                  LoadEdits.moveReplicas(load, movesByLoad.getOrDefault(load.loadId(), List.of()));
+          if (!retention.mapStoredLoads(tableId, mover)) {
+            putTable(getTable(tables, tableId).mapStoredLoads(mover));
+          }
+        });
+    moves.clear();
   }
 
   private void compactLoads(Change.CompactLoads compact) {
@@ -459,16 +520,12 @@ final class CatalogEditor {
     Table table = getTable(tables, compact.tableId());
     Table compacted = LoadEdits.compactLoads(table, compact, hasRowChange);
     retention.editHistory(table).recordMerge(table, compacted, compact);
-    putLoads(compacted, compact.replicas());
-  }
-
-  private void putLoads(Table table, ReplicaMap replicas) {
-    replicaMaps.putIfAbsent(replicas.id(), replicas);
-    putTable(table);
+    replicaMaps.putIfAbsent(compact.replicas().id(), compact.replicas());
+    putTable(compacted);
   }
 
   private void putTable(Table table) {
-    tables.put(table.getKey(), table);
+    objects.putObject(table);
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation's library is not a dependency.

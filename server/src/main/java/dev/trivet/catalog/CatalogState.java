@@ -176,9 +176,9 @@ public record CatalogState(
           labelIds);
     }
 
-    LabelCommit withChecksum(long tableId, RowChecksum checksum) {
+    LabelCommit withChecksums(Map<Long, RowChecksum> added) {
       Map<Long, RowChecksum> extended = new HashMap<>(checksums);
-      extended.put(tableId, checksum);
+      extended.putAll(added);
       return new LabelCommit(version, load, tableIds, marksRows, extended, labelIdsByTable);
     }
   }
@@ -293,8 +293,12 @@ public record CatalogState(
         + IndexedMap.copyOf(tables, Indexer.TABLES).estimateHeapBytes()
         + IndexedMap.copyOf(views, Indexer.VIEWS).estimateHeapBytes()
         + IndexedMap.copyOf(users, Indexer.USERS).estimateHeapBytes()
-        + IndexedMap.copyOf(labels, Indexer.LABELS).estimateHeapBytes()
+        + estimateLabelBytes()
         + IndexedMap.copyOf(retention.histories(), Indexer.HISTORIES).estimateHeapBytes();
+  }
+
+  public long estimateLabelBytes() {
+    return IndexedMap.copyOf(labels, Indexer.LABELS).estimateHeapBytes();
   }
 
   public ReplicaMap getReplicaMap(StoredLoad load) {
@@ -364,7 +368,29 @@ public record CatalogState(
 
   /** Returns a transaction's view of its uncommitted {@code changes}. It can be canceled. */
   public CatalogState applyChanges(List<? extends Change> changes) {
-    CatalogEditor editor = new CatalogEditor(this, CatalogHistory.NO_ID, RetentionEditor.NO_TIME);
+    return applyChanges(changes, Long.MAX_VALUE);
+  }
+
+  /**
+   * Throws {@code PROGRAM_LIMIT_EXCEEDED} if an entry of {@code changes}, or a later one that
+   * undoes them, would stall the state machine. Conflicts are left to the log.
+   */
+  public void checkEntryCost(List<? extends Change> changes) {
+    try {
+      EntryCost.checkDefaultAclCount(
+          database, applyChanges(changes, EntryCost.MAX_ELEMENT_COUNT).database);
+    } catch (TrivetException error) {
+      if (error.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+          || error.getSqlState() == SqlState.QUERY_CANCELED) {
+        throw error;
+      }
+    }
+  }
+
+  private CatalogState applyChanges(List<? extends Change> changes, long maxElementCount) {
+    CatalogEditor editor =
+        new CatalogEditor(
+            this, CatalogHistory.NO_ID, RetentionEditor.NO_TIME, new EntryCost(maxElementCount));
     editor.applyChanges(changes, TimeSlice::checkpoint);
     return editor.buildState();
   }
@@ -376,7 +402,8 @@ public record CatalogState(
 
   /** Returns the next version. Throws, with the client's SQLSTATE, if a change conflicts. */
   public CatalogState applyEntry(long idOffset, long clockMicros, List<? extends Change> changes) {
-    CatalogEditor editor = new CatalogEditor(this, idOffset, clockMicros);
+    CatalogEditor editor =
+        new CatalogEditor(this, idOffset, clockMicros, new EntryCost(Long.MAX_VALUE));
     // An interrupt must not become an outcome that other coordinators do not have.
     editor.applyChanges(changes, () -> {});
     return editor.buildState();

@@ -5,14 +5,19 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.statistics.TableStatistics;
 import dev.trivet.storage.table.StoredColumns;
+import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import dev.trivet.storage.table.TableLayout.Distribution;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of a table's columns. No file changes: each load gets a new {@link StoredColumns}.
@@ -143,15 +148,26 @@ final class ColumnEdits {
     }
   }
 
+  /** Loads that share their stored indexes also share the selection, which is computed once. */
+  static UnaryOperator<StoredLoad> createLoadMapper(List<Integer> oldIndexes) {
+    IdentityHashMap<@Nullable List<Integer>, List<Integer>> selections = new IdentityHashMap<>();
+    return load -> {
+      StoredColumns old = load.columns();
+      List<Integer> indexes =
+          selections.computeIfAbsent(
+              old.indexes(), _ -> Objects.requireNonNull(old.selectColumns(oldIndexes).indexes()));
+      return load.withColumns(
+          new StoredColumns(indexes, old.labelIndex(), old.labelId(), old.hasOrigins()));
+    };
+  }
+
   private static Table selectColumns(
       Table table, TableLayout layout, List<Integer> oldIndexes, RetentionEditor retention) {
     retention.editHistory(table).selectColumns(layout, oldIndexes);
     return table
         .withDefinition(table.name(), layout)
         .withLoads(
-            table.loads().stream()
-                .map(load -> load.withColumns(load.columns().selectColumns(oldIndexes)))
-                .toList(),
+            table.loads().stream().map(createLoadMapper(oldIndexes)).toList(),
             table.statistics().selectColumns(layout.getTypes(), oldIndexes));
   }
 

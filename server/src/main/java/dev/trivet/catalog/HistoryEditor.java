@@ -76,13 +76,19 @@ final class HistoryEditor {
     commitRanges.put(loadId, new TimeRange(commitMicros, commitMicros));
   }
 
+  int getLoadCount() {
+    return loads.size();
+  }
+
   /** Retains the loads that a truncation or a deletion has removed as a whole. */
-  void recordRemoval(Table before, Table after) {
+  void recordRemovedLoads(Table before, Table after) {
     retainLoads(before, after, load -> new RetainedLoad(load, commitMicros, false));
-    if (after.loads().isEmpty() && !before.loads().isEmpty()) {
-      TableStatistics removed = before.statistics().shrinkSample(SAMPLE_FRACTION);
-      removedStatistics = removedStatistics == null ? removed : removedStatistics.merge(removed);
-    }
+  }
+
+  /** Keeps the {@code statistics} of a table that loses its last load. */
+  void recordRemovedStatistics(TableStatistics statistics) {
+    TableStatistics removed = statistics.shrinkSample(SAMPLE_FRACTION);
+    removedStatistics = removedStatistics == null ? removed : removedStatistics.merge(removed);
   }
 
   /** Retains a source only if the merge has omitted rows whose deletion is not released. */
@@ -106,7 +112,7 @@ final class HistoryEditor {
 
   /** Follows a change of the columns, as {@link StoredColumns#selectColumns} does. */
   void selectColumns(TableLayout layout, List<Integer> oldIndexes) {
-    mapLoads(load -> load.withColumns(load.columns().selectColumns(oldIndexes)));
+    mapLoads(ColumnEdits.createLoadMapper(oldIndexes));
     layouts.replaceAll(past -> past.selectColumns(layout, oldIndexes));
     if (removedStatistics != null) {
       removedStatistics = removedStatistics.selectColumns(layout.getTypes(), oldIndexes);

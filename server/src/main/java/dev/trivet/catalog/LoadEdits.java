@@ -2,48 +2,14 @@ package dev.trivet.catalog;
 
 import static dev.trivet.catalog.CatalogEditor.createConflict;
 
-import dev.trivet.columnar.SqlState;
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.table.StoredLoad;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The changes of a table's stored loads, for {@link CatalogEditor}. */
 final class LoadEdits {
   private LoadEdits() {}
-
-  /**
-   * A load without live rows leaves the table, and so does a deletion load that marks only such
-   * loads.
-   */
-  static Table deleteRows(Table table, Change.DeleteRows delete) {
-    if (!table.getDeletions().keySet().containsAll(delete.rowCounts().keySet())) {
-      throw createConflict(
-          "a load of table \"%s\" with changed rows was not committed", table.name());
-    }
-    List<StoredLoad> loads = new ArrayList<>();
-    for (StoredLoad load : table.loads()) {
-      long rowCount = delete.rowCounts().getOrDefault(load.loadId(), 0L);
-      if (rowCount == 0) {
-        loads.add(load);
-      } else if (rowCount < load.getLiveRowCount()) {
-        loads.add(load.withDeletions(load.deletions().addRows(rowCount, delete.load().loadId())));
-      } else if (rowCount > load.getLiveRowCount()) {
-        throw new TrivetException(
-            SqlState.INTERNAL_ERROR,
-            "cannot delete %d rows of load %d, which has %d"
-                .formatted(rowCount, load.loadId(), load.getLiveRowCount()));
-      }
-    }
-    long liveRowCount = loads.stream().mapToLong(StoredLoad::getLiveRowCount).sum();
-    return table
-        .withLoads(loads, table.statistics().scaleRows(liveRowCount))
-        .withAppendLog(AppendLog.EMPTY)
-        .withDeletionLoads(
-            Stream.concat(table.deletionLoads().stream(), Stream.of(delete.load())).toList());
-  }
 
   static Table removeRows(Table table) {
     return table
@@ -52,10 +18,14 @@ final class LoadEdits {
         .withDeletionLoads(List.of());
   }
 
-  static StoredLoad moveReplicas(StoredLoad load, Change.MoveReplicas move) {
-    return load.loadId() == move.loadId() && load.replicaMapId() == move.oldMapId()
-        ? load.withReplicaMapId(move.replicas().id())
-        : load;
+  static StoredLoad moveReplicas(StoredLoad load, List<Change.MoveReplicas> moves) {
+    StoredLoad moved = load;
+    for (Change.MoveReplicas move : moves) {
+      if (moved.replicaMapId() == move.oldMapId()) {
+        moved = moved.withReplicaMapId(move.replicas().id());
+      }
+    }
+    return moved;
   }
 
   /**

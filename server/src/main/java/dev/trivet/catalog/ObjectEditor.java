@@ -21,9 +21,11 @@ final class ObjectEditor implements CatalogObjects {
   private final WorkingMap<String, Table> tables;
   private final WorkingMap<String, View> views;
   private final WorkingMap<String, User> users;
+  private final EntryCost cost;
   private Database database;
 
-  ObjectEditor(CatalogState state) {
+  ObjectEditor(CatalogState state, EntryCost cost) {
+    this.cost = cost;
     tables = new WorkingMap<>(state.tables(), Indexer.TABLES);
     views = new WorkingMap<>(state.views(), Indexer.VIEWS);
     users = new WorkingMap<>(state.users(), Indexer.USERS);
@@ -97,6 +99,8 @@ final class ObjectEditor implements CatalogObjects {
               getObject(set.objectId()), old -> old.withComment(set.columnName(), set.text()));
       case ObjectEdit.EditAcl(long objectId, AclEdit aclEdit) -> {
         CatalogObject object = getObject(objectId);
+        cost.countSearch(
+            object.name(), aclEdit.countCycleCheckGrants(object.getAcl(), object.getOwnerId()));
         editProperties(
             object, old -> old.withAcl(editAcl(object.getAcl(), old.ownerId(), aclEdit)));
       }
@@ -104,6 +108,7 @@ final class ObjectEditor implements CatalogObjects {
         if (scope.schemaId() != ObjectIds.NONE) {
           CatalogObject _ = getObject(scope.schemaId());
         }
+        cost.countDefaultAclEdit(scope, database.getDefaultAcl(scope));
         database =
             database.withDefaultAcl(
                 scope, editAcl(database.getDefaultAcl(scope), scope.ownerId(), aclEdit));
@@ -171,6 +176,7 @@ final class ObjectEditor implements CatalogObjects {
 
   private void requireDependencies(View view) {
     Set<Long> readerIds = collectReaders(getDefinedRelation(view)).keySet();
+    cost.countSearch(view.name(), readerIds.size());
     for (String name : view.dependencies()) {
       StoredRelation input =
           view.findDependencyId(name)
@@ -244,7 +250,7 @@ final class ObjectEditor implements CatalogObjects {
       throw new TrivetException(
           SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(user.name()));
     }
-    users.put(user.name(), user);
+    putObject(user);
     requireSuperuser();
   }
 
@@ -369,7 +375,9 @@ final class ObjectEditor implements CatalogObjects {
   }
 
   private void grantRole(User role, User member, boolean adminOption) {
-    if (RoleRights.of(this, role.id()).isMemberOf(member.id())) {
+    RoleRights rights = RoleRights.of(this, role.id());
+    cost.countSearch(role.name(), rights.listMemberRoles().size());
+    if (rights.isMemberOf(member.id())) {
       throw new TrivetException(
           SqlState.INVALID_GRANT_OPERATION,
           "role \"%s\" is a member of role \"%s\"".formatted(role.name(), member.name()));
@@ -399,7 +407,8 @@ final class ObjectEditor implements CatalogObjects {
     putObject(object.withProperties(edit.apply(object.properties())));
   }
 
-  private void putObject(CatalogObject object) {
+  void putObject(CatalogObject object) {
+    cost.countEdit(object);
     switch (object) {
       case Database changed -> database = changed;
       case Schema schema -> database = database.replaceSchema(schema);

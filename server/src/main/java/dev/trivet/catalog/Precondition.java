@@ -79,13 +79,19 @@ public sealed interface Precondition {
     @Override
     public void checkState(CatalogState state) {
       Table table = CatalogEditor.getTable(state.tables(), tableId);
-      if (!of(tableId, table.getDeletions())
-          .rowCounts
-          .entrySet()
-          .containsAll(rowCounts.entrySet())) {
-        throw createConflict(
-            "another transaction has changed the rows of table \"%s\"", table.name());
-      }
+      checkDeletions(table, table.getDeletions());
+    }
+
+    /** {@code deletions} are those of {@code table}, which all checks of an entry can share. */
+    void checkDeletions(Table table, Map<Long, Deletions> deletions) {
+      rowCounts.forEach(
+          (loadId, rowCount) -> {
+            Deletions current = deletions.get(loadId);
+            if (current == null || current.rowCount() != rowCount) {
+              throw createConflict(
+                  "another transaction has changed the rows of table \"%s\"", table.name());
+            }
+          });
     }
   }
 

@@ -27,8 +27,15 @@ class AppendLogTest {
     commitLoads(10);
     TableWatermark watermark = TableWatermark.of(table);
     commitLoads(2, 1);
-    table =
-        LoadEdits.deleteRows(table, new Change.DeleteRows(1, createLoad(2), null, Map.of(1L, 2L)));
+    LoadsEditor editor =
+        new LoadsEditor(
+            table,
+            new HistoryEditor(TableHistory.EMPTY, 1),
+            new EntryCost(Long.MAX_VALUE),
+            version);
+    editor.deleteRows(new Change.DeleteRows(1, createLoad(2), null, Map.of(1L, 2L)));
+    table = editor.buildTable();
+
     for (int index = 0; index <= AppendLog.MAX_ENTRY_COUNT; index++) {
       assertThat(table.findAppendsSince(watermark)).as("after %d loads", index).isEmpty();
       commitLoads(1);
@@ -56,7 +63,7 @@ class AppendLogTest {
         table
             .withLoads(
                 Stream.concat(table.loads().stream(), loads.stream()).toList(), table.statistics())
-            .withAppendLog(table.appendLog().addCommit(table, commit, version))
+            .withAppendLog(table.appendLog().addCommit(table, commit, version, _ -> 0))
             .withRowsVersion(version);
   }
 

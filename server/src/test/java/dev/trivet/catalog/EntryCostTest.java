@@ -13,12 +13,16 @@ import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableLayout;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bug 2860. An entry's allocations stand for its time, which depends on the host. */
 class EntryCostTest {
@@ -67,6 +71,55 @@ class EntryCostTest {
     assertThat(bytesPerLoad).as("the commit log has 32,000 bytes").isLessThan(24_000);
   }
 
+  /** Bug 3130. */
+  @ParameterizedTest
+  @ValueSource(strings = {"load", "deletion", "move"})
+  void changesOfOneEntryDoNotEachCopyTheLoadsOfTheirTable(String kind) {
+    CatalogState state = createLoadedTable(20 * EDIT_COUNT);
+    List<Change> changes = new ArrayList<>();
+    for (long id = 1; id <= EDIT_COUNT; id++) {
+      long newId = 100_000 + id;
+      StoredLoad deletionLoad = new StoredLoad(newId, 1, BucketSet.of(IntStream.of(0)), 2, 1);
+      ReplicaMap map = ReplicaMap.of(2, List.of(List.of("worker-0", "worker-2")));
+      changes.addAll(
+          switch (kind) {
+            case "load" -> List.of(createLoads(newId, 1));
+            case "move" -> List.of(new Change.MoveReplicas(TABLE_ID, id, 1, map));
+            default ->
+                List.of(
+                    new Change.Require(
+                        List.of(new Precondition.SameDeletions(TABLE_ID, Map.of(id, 0L)))),
+                    new Change.DeleteRows(TABLE_ID, deletionLoad, map, Map.of(id, 1L)));
+          });
+    }
+
+    long offset = CatalogHistory.MIN_ID_OFFSET;
+    long twoChangeBytes =
+        measureAllocatedBytes(() -> state.applyEntry(offset, 1, changes.subList(0, 2)));
+    assertThat(measureAllocatedBytes(() -> state.applyEntry(offset, 1, changes)))
+        .isLessThan(20 * twoChangeBytes);
+  }
+
+  /** Bug 3130. */
+  @Test
+  void defaultPrivilegesHaveALimitThatAllowsTheirRemoval() {
+    int count = EntryCost.MAX_DEFAULT_ACL_COUNT;
+    CatalogState full = createSchemas(count);
+    DefaultAcl.Scope scope = new DefaultAcl.Scope(GRANTEE_ID, 1, ObjectKind.TABLE);
+    AclEdit grant =
+        new AclEdit(
+            List.of(new Acl.Grant(OWNER_ID, GRANTEE_ID, Privilege.SELECT, false)), false, false);
+    List<Change> addition =
+        List.of(new Change.EditObjects(List.of(new ObjectEdit.EditDefaultAcl(scope, grant))));
+
+    assertThatThrownBy(() -> full.checkEntryCost(addition))
+        .hasMessageContaining("the limit is " + count);
+
+    CatalogState overfull = applyChange(full, addition.getFirst());
+    overfull.checkEntryCost(
+        List.of(new Change.EditObjects(List.of(new ObjectEdit.CountRevocation()))));
+  }
+
   @Test
   void droppedSchemasLeaveNoEstimatedBytes() {
     CatalogState state =
@@ -113,6 +166,12 @@ class EntryCostTest {
     long startBytes = threads.getCurrentThreadAllocatedBytes();
     action.run();
     return threads.getCurrentThreadAllocatedBytes() - startBytes;
+  }
+
+  private static CatalogState createLoadedTable(int loadCount) {
+    CatalogState started = applyChange(CatalogState.EMPTY, new Change.AbortLoads(List.of()));
+    CatalogState empty = applyChange(started, new Change.CreateTable(TABLE_ID, "events", LAYOUT));
+    return applyChange(empty, createLoads(1, loadCount));
   }
 
   private static Change createLoads(long firstLoadId, int loadCount) {

@@ -53,6 +53,8 @@ class CatalogLimitTest extends ClusterFixture {
       }
       assertThat(catalog.getLocalState().estimateHeapBytes()).isEqualTo(sizeBytes);
 
+      checkFailure(client, "CREATE SCHEMA other", "54000", "-Xmx in TRIVET_COORDINATOR_OPTIONS");
+
       catalog.setLimitBytes(1);
       client.execute("DELETE FROM events WHERE i > 50");
       client.execute("ALTER TABLE events DROP COLUMN j");
@@ -187,6 +189,35 @@ class CatalogLimitTest extends ClusterFixture {
               + "WHEN NOT MATCHED AND id > 0 THEN INSERT DEFAULT VALUES ".repeat(20_000),
           "53200",
           "binding");
+    }
+  }
+
+  /** Bug 3130. Each membership copies the earlier ones of its member. */
+  @Test
+  void commitThatWouldStallTheCatalogIsRefused() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      long _ =
+          cluster
+              .getCoordinator("coordinator-0")
+              .getCatalog()
+              .commitChanges(
+                  IntStream.range(0, 4500)
+                      .mapToObj(
+                          index ->
+                              new Change.PutUser(
+                                  User.createRole("reader_" + index, 1_000_000 + index), false))
+                      .toList());
+      client.execute("CREATE ROLE auditor");
+
+      checkFailure(
+          client,
+          "GRANT %s TO auditor".formatted(joinTerms(4500, ",", "reader_%d"::formatted)),
+          "54000",
+          "split it into smaller transactions");
+
+      client.assertRows("SELECT pg_has_role('auditor', 'reader_0', 'member')", "f");
+      client.execute("GRANT %s TO auditor".formatted(joinTerms(500, ",", "reader_%d"::formatted)));
     }
   }
 

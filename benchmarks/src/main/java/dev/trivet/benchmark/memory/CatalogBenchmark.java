@@ -50,6 +50,7 @@ public final class CatalogBenchmark {
     TableStatistics row = CatalogBuilder.createRowStatistics();
     runPhase("labels", labelCount, _ -> builder.commitLabeledLoad("events", row));
     measureSnapshot(disk);
+    new EntryBenchmark(output).measureEntries();
     return builder.getState().estimateHeapBytes() <= CatalogSizeLimit.DEFAULT_BYTES;
   }
 

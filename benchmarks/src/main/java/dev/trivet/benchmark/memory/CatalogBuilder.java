@@ -48,7 +48,7 @@ public final class CatalogBuilder {
   private static final int LOADS_PER_MERGE = 8;
   private static final int LOADS_PER_RELEASE = 32;
   private static final long LOAD_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(30);
-  private static final ReplicaMap REPLICAS =
+  static final ReplicaMap REPLICAS =
       ReplicaMap.of(1, Collections.nCopies(BUCKET_COUNT, List.of("worker-0", "worker-1")));
 
   /** A table's layout, and the encoded statistics of one of its loads. */
@@ -147,6 +147,14 @@ public final class CatalogBuilder {
     }
   }
 
+  long createId() {
+    return ++lastId;
+  }
+
+  long getNowMicros() {
+    return nowMicros;
+  }
+
   public void commitChanges(Change... changes) {
     long startNanos = System.nanoTime();
     state = state.applyEntry(CatalogHistory.MIN_ID_OFFSET, nowMicros, List.of(changes));
@@ -182,7 +190,7 @@ public final class CatalogBuilder {
         statistics);
   }
 
-  private StoredLoad createStoredLoad(long rowCount) {
+  StoredLoad createStoredLoad(long rowCount) {
     return new StoredLoad(
         ++lastId,
         rowCount,

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 
 /**
  * The deleted rows of one load. A <em>deletion load</em> stores words of its sections' bitmaps as
@@ -42,12 +41,6 @@ public record Deletions(long rowCount, List<Long> loadIds, boolean isInverted) {
 
   public Deletions(long rowCount, List<Long> loadIds) {
     this(rowCount, loadIds, false);
-  }
-
-  /** Returns these deletions and {@code addedRowCount} others, which are in {@code loadId}. */
-  public Deletions addRows(long addedRowCount, long loadId) {
-    return new Deletions(
-        rowCount + addedRowCount, Stream.concat(loadIds.stream(), Stream.of(loadId)).toList());
   }
 
   /** Returns these deletions after the deletion loads {@code sourceIds} became {@code mergedId}. */

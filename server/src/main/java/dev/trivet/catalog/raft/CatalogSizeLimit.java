@@ -73,10 +73,11 @@ public final class CatalogSizeLimit {
     if (growthBytes > 0 && !tryReserveBytes(growthBytes, limitBytes)) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          ("the catalog is full: it has %d bytes, this commit adds %d, and the limit is %d; drop"
-                  + " objects, lower trivet.retention to release dropped tables, or enlarge the"
-                  + " coordinators' heaps")
-              .formatted(sizeBytes, growthBytes, limitBytes));
+          ("the catalog is full: it has %d bytes, this commit adds %d, and the limit is %d; restart"
+                  + " the coordinators with a larger -Xmx in TRIVET_COORDINATOR_OPTIONS, or drop"
+                  + " objects and lower trivet.retention, which frees none of the %d bytes of load"
+                  + " labels")
+              .formatted(sizeBytes, growthBytes, limitBytes, image.state().estimateLabelBytes()));
     }
     return growthBytes;
   }

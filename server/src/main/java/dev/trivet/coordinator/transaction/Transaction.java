@@ -469,6 +469,10 @@ public final class Transaction implements AutoCloseable {
       }
       entry.add(new Change.RequireEpoch(placement.epoch()));
       entry.addAll(getChanges(preconditions));
+      // A restore cannot be split, and deletions with one group of loads take linear time.
+      if (!commitsInParts && (!definitionChanges.isEmpty() || groups.size() > 1)) {
+        catalog.getLocalState().checkEntryCost(entry);
+      }
       catalog.getClock().checkLocalClock();
       try {
         return commitsInParts
