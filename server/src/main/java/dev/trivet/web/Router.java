@@ -12,6 +12,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
+import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.User;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -228,12 +229,22 @@ final class Router implements HttpHandler {
     }
   }
 
-  /** Returns whether a new session could run a query now, which takes a quorum and a lease. */
+  /**
+   * Returns whether a new session could run a query now, which takes a quorum, a lease and the
+   * workers.
+   */
   private boolean isReady() {
     try (CatalogSnapshot snapshot = sessions.getServices().catalog().openSnapshot()) {
       snapshot.checkNotBehind();
       sessions.getServices().catalog().getClock().checkLocalClock();
-      return snapshot.getState().placement() != null && !sessions.isDraining();
+      Placement placement = snapshot.getState().placement();
+      return placement != null
+          && !sessions.isDraining()
+          && !sessions
+              .getServices()
+              .transactions()
+              .getDiagnoser()
+              .isCutOff(placement.nodes().size());
     } catch (TrivetException _) {
       return false;
     }

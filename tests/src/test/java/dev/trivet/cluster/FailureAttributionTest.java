@@ -1,6 +1,7 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -87,6 +88,46 @@ class FailureAttributionTest extends LoadFixture {
       client.execute("INSERT INTO t VALUES (2)");
       client.assertRows("SELECT id FROM t", "2");
     }
+  }
+
+  /** Bug 3152. The second coordinator has no workers either, as just after its start. */
+  @Test
+  void coordinatorWithoutWorkersConfirmsNoViewBeforeTheThirdHasReplied() {
+    startCluster(
+        InProcessOptions.ofWorkers(1)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES));
+    CompletableFuture<Void> replyBarrier = new CompletableFuture<>();
+    cluster
+        .getNode("coordinator-2")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request.getClass().getSimpleName().equals("FindOtherWorkers")) {
+                replyBarrier.join();
+              }
+            });
+    Set<String> isolatedIds = Set.of(COORDINATOR, "coordinator-1");
+    cluster.setNetworkFault("worker-0", NetworkFault.ofPartition(isolatedIds));
+    InProcessCluster.waitUntil(
+        "both miss worker-0",
+        () ->
+            isolatedIds.stream()
+                .allMatch(
+                    id -> cluster.getCoordinator(id).getMembership().getAdmittedIds().isEmpty()));
+    FailureDiagnoser diagnoser =
+        cluster.getCoordinator(COORDINATOR).getTransactions().getDiagnoser();
+
+    try {
+      assertFails(SqlState.CANNOT_CONNECT_NOW, "is cut off", diagnoser::awaitConfirmedView);
+    } finally {
+      replyBarrier.complete(null);
+    }
+
+    cluster.killNode("worker-0");
+    InProcessCluster.waitUntil(
+        "the loss of all workers is confirmed",
+        () -> catchThrowable(diagnoser::awaitConfirmedView) == null);
   }
 
   @Test

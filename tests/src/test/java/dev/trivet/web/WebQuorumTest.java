@@ -7,6 +7,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.coordinator.transaction.CommitRecorder;
+import dev.trivet.io.network.NetworkFault;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.server.Coordinator;
 import dev.trivet.session.LoginGuard;
@@ -45,6 +46,28 @@ class WebQuorumTest {
       cluster.startNode("worker-0");
       InProcessCluster.waitUntil(
           "it is ready", () -> web.getStatusCode("/ready", "scraper:secret") == 200);
+    }
+  }
+
+  /** Bug 3151. The other coordinators grant the lease. */
+  @Test
+  void coordinatorIsNotReadyWhileOnlyTheOthersReachTheWorkers(@TempDir Path directory) {
+    InProcessOptions options =
+        InProcessOptions.ofWorkers(1)
+            .withCoordinatorCount(3)
+            .withTiming(InProcessOptions.QUICK_FAILURES);
+    try (InProcessCluster cluster = InProcessCluster.start(directory, options)) {
+      String leaderId = cluster.waitForLeader();
+      String followerId = leaderId.equals("coordinator-0") ? "coordinator-1" : "coordinator-0";
+      WebClient web = new WebClient(cluster, followerId);
+      cluster.setNetworkFault("worker-0", NetworkFault.ofPartition(Set.of(followerId)));
+      InProcessCluster.waitUntil(
+          "it is not ready",
+          () -> web.sendRequest("GET", "/ready", "any:any").body().equals("not ready\n"));
+
+      cluster.killNode("worker-0");
+      InProcessCluster.waitUntil(
+          "it is ready for a repair", () -> web.getStatusCode("/ready", "any:any") == 200);
     }
   }
 

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -33,7 +35,19 @@ public final class FailureDiagnoser {
 
   /** To another coordinator: returns the workers beyond {@code knownIds} that answer its ping. */
   @MessageId("membership.find_other_workers")
-  record FindOtherWorkers(Set<String> knownIds) implements Request<List<String>> {}
+  record FindOtherWorkers(Set<String> knownIds) implements Request<PeerView> {}
+
+  /**
+   * @param isAuthoritative whether the peer has workers, including all known ones. One that has
+   *     just started, or is cut off itself, finds no other worker although that may run.
+   */
+  record PeerView(List<String> otherIds, boolean isAuthoritative) {}
+
+  private enum ViewVerdict {
+    CONFIRMED,
+    INCOMPLETE,
+    UNKNOWN
+  }
 
   private final Transport transport;
   private final Clock clock;
@@ -88,7 +102,7 @@ public final class FailureDiagnoser {
   /** Waits until this coordinator has every worker that another one reaches, or throws 57P03. */
   public void awaitConfirmedView() {
     long deadlineNanos = clock.getNanoTime() + failureTimeout.toNanos();
-    while (!peerIds.isEmpty() && !isViewConfirmed()) {
+    while (!peerIds.isEmpty() && compareViews() != ViewVerdict.CONFIRMED) {
       if (clock.getNanoTime() - deadlineNanos >= 0) {
         throw new TrivetException(
             SqlState.CANNOT_CONNECT_NOW,
@@ -97,6 +111,16 @@ public final class FailureDiagnoser {
       }
       clock.sleep(POLL_INTERVAL);
     }
+  }
+
+  /**
+   * Returns whether this coordinator lacks most of the {@code workerCount} workers, while another
+   * one reaches some of those.
+   */
+  public boolean isCutOff(int workerCount) {
+    return !peerIds.isEmpty()
+        && 2 * membership.getAdmittedIds().size() < workerCount
+        && compareViews() == ViewVerdict.INCOMPLETE;
   }
 
   /**
@@ -135,25 +159,49 @@ public final class FailureDiagnoser {
         .collect(Collectors.toSet());
   }
 
-  /** The first reply decides, so that a frozen coordinator delays nothing. */
-  private boolean isViewConfirmed() {
-    CompletableFuture<Boolean> verdict = new CompletableFuture<>();
-    Collection<CompletableFuture<List<String>>> calls =
+  /**
+   * The first authoritative reply decides, so that a frozen coordinator delays nothing. Another
+   * reply confirms the view only after all calls have ended.
+   */
+  private ViewVerdict compareViews() {
+    CompletableFuture<ViewVerdict> verdict = new CompletableFuture<>();
+    Collection<CompletableFuture<PeerView>> calls =
         transport.callAll(peerIds, new FindOtherWorkers(membership.getAdmittedIds())).values();
-    for (CompletableFuture<List<String>> call : calls) {
-      var _ = call.thenAccept(otherIds -> verdict.complete(otherIds.isEmpty()));
+    AtomicBoolean hasReply = new AtomicBoolean();
+    AtomicInteger pendingCount = new AtomicInteger(calls.size());
+    for (CompletableFuture<PeerView> call : calls) {
+      var _ =
+          call.whenComplete(
+              (view, error) -> {
+                if (error == null) {
+                  hasReply.set(true);
+                  if (!view.otherIds.isEmpty()) {
+                    verdict.complete(ViewVerdict.INCOMPLETE);
+                  } else if (view.isAuthoritative) {
+                    verdict.complete(ViewVerdict.CONFIRMED);
+                  }
+                }
+                if (pendingCount.decrementAndGet() == 0 && hasReply.get()) {
+                  verdict.complete(ViewVerdict.CONFIRMED);
+                }
+              });
     }
     try {
-      return Futures.awaitQuietly(List.of(verdict), pingTimeout.multipliedBy(2)) && verdict.join();
+      return Futures.awaitQuietly(List.of(verdict), pingTimeout.multipliedBy(2))
+          ? verdict.join()
+          : ViewVerdict.UNKNOWN;
     } finally {
       calls.forEach(call -> call.cancel(false));
     }
   }
 
-  private List<String> findOtherWorkers(FindOtherWorkers request) {
+  private PeerView findOtherWorkers(FindOtherWorkers request) {
+    Set<String> admittedIds = membership.getAdmittedIds();
     Set<String> otherIds = new HashSet<>(getUpIds());
     otherIds.removeAll(request.knownIds());
-    return pingWorkers(otherIds, ping -> ping.state() == Future.State.SUCCESS);
+    return new PeerView(
+        pingWorkers(otherIds, ping -> ping.state() == Future.State.SUCCESS),
+        !admittedIds.isEmpty() && admittedIds.containsAll(request.knownIds()));
   }
 
   /** Returns the workers whose ping satisfies {@code condition} within the timeout. */

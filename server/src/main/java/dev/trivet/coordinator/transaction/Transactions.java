@@ -317,7 +317,7 @@ public final class Transactions {
     return membership;
   }
 
-  FailureDiagnoser getDiagnoser() {
+  public FailureDiagnoser getDiagnoser() {
     return diagnoser;
   }
 
