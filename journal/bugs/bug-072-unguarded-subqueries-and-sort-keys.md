@@ -25,5 +25,7 @@ that are graphs, in every rewrite.
 **Later.** With [errors as values](../errors-as-values.md), data exceptions need no guard: `FailingJoinKeyTest` has 14 subqueries in one `OR`.
 The limit above remains for the errors that are not carried.
 
-**Open.** Carried errors reach the size limit too. Ten subqueries with failing keys behind a true operand of `OR` give 54001, and six give the answer.
-`UnneededErrorTest.subqueriesBehindATrueOperandRaiseNoError` is the expected failure.
+Carried errors reached the size limit too: ten subqueries with failing keys behind a true operand of `OR` gave 54001. The fix of
+[bug 945](bug-945-size-of-the-plan-after-an-error.md) ended that, and 25 now give the answer. `UnneededErrorTest.subqueriesBehindATrueOperandRaiseNoError` has ten.
+
+**Open** for the errors that are not carried, such as 21000 behind eight `IN` subqueries. `UnneededErrorTest.skippedSubqueryWithSeveralRowsRaisesNoError` is the expected failure.

@@ -27,8 +27,9 @@ subquery's filter above an aggregate or `DISTINCT` removes, since no error is ca
 
 **Later.** `JoinKeyGuards` was replaced by [errors as values](../errors-as-values.md), and the open cases are in `fallible_keys.sql`.
 
-**Open** for the operators that carry no error. `UnneededErrorTest.keyOfAFullJoinRaisesNoErrorOnARowThatALaterJoinRemoves` is the expected failure.
-Its result needs no failing row; whether PostgreSQL raises the error depends on its plan, and was not checked.
+**`FULL JOIN`.** Below a filter or join, the plan after an error now has the union of a `LEFT JOIN` and an anti join in its place, which both carry errors
+(`FullJoinSplitter`). That evaluates each input twice, so it needs repeatable inputs. The test is `UnneededErrorTest.keyOfAFullJoinRaisesNoErrorOnARowThatALaterJoinRemoves`.
+[Bug 945](bug-945-size-of-the-plan-after-an-error.md) has the comparison with PostgreSQL.
 
-**An attempt that is not merged.** The plan after an error can rewrite a `FULL JOIN` to the union of a `LEFT JOIN` and an anti join, which both carry
-errors. That ended the expected failure. Its comparison with PostgreSQL (`FallibleJoinTest`) did not finish in time on an overloaded host.
+**Open** for the other operators that carry no error. `UnneededErrorTest.keyOfAWindowRaisesNoErrorOnARowThatALaterJoinRemoves` is the expected failure.
+Its result needs no failing row; whether PostgreSQL raises the error depends on its plan, and was not checked.

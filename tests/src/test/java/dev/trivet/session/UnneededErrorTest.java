@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures: statements whose plan after an error is too large, or carries no error. */
+/** Statements whose plan after an error is large, or has an operator that carries no error. */
 class UnneededErrorTest extends SqlClientTestBase {
   private static final String FAILING_SUBQUERIES =
       IntStream.range(0, 10)
@@ -27,7 +27,7 @@ class UnneededErrorTest extends SqlClientTestBase {
     String query =
         "SELECT count(*) FROM codes a WHERE a.id IS NOT NULL AND (a.id IN (SELECT id FROM codes) OR %s)"
             .formatted(FAILING_SUBQUERIES);
-    assertBugShows(72, "limit of 5000 operators", () -> client.execute(query));
+    client.assertRows(query, "2");
   }
 
   @Test
@@ -38,6 +38,18 @@ class UnneededErrorTest extends SqlClientTestBase {
         SELECT count(*) FROM (codes a FULL JOIN codes b ON a.code::int = b.id)
         JOIN codes n ON n.id = coalesce(a.id, b.id) WHERE n.code || n.id = 'none'
         """;
+    client.assertRows(query, "0");
+    client.assertError(query.replace("'none'", "'x2'"), "22P02");
+  }
+
+  @Test
+  void keyOfAWindowRaisesNoErrorOnARowThatALaterJoinRemoves() throws SQLException {
+    createCodes("window_keys");
+    String query =
+        """
+        SELECT max(position) FROM (SELECT id, rank() OVER (ORDER BY code::int) AS position FROM codes) a
+        JOIN codes n ON n.id = a.id WHERE n.code || n.id = 'none'
+        """;
     assertBugShows(114, "invalid input syntax", () -> client.execute(query));
   }
 
@@ -46,7 +58,41 @@ class UnneededErrorTest extends SqlClientTestBase {
     createCodes("needed_subqueries");
     String query = "SELECT count(*) FROM codes a WHERE " + FAILING_SUBQUERIES;
     SQLException error = catchThrowableOfType(SQLException.class, () -> client.execute(query));
-    assertBugShows(945, "54001", () -> assertThat(error.getSQLState()).isIn("22P02", "22012"));
+    assertThat(error.getSQLState()).isIn("22P02", "22012");
+  }
+
+  @Test
+  void skippedSubqueryWithSeveralRowsRaisesNoError() throws SQLException {
+    createCodes("skipped_subquery");
+    String earlierOperands =
+        IntStream.range(10, 17)
+            .mapToObj(
+                "a.id IN (SELECT b.id + %d FROM codes b WHERE b.id = (SELECT c.id FROM codes c WHERE c.id = b.id))"
+                    ::formatted)
+            .collect(Collectors.joining(" OR "));
+    String query =
+        """
+        SELECT count(*) FROM codes a WHERE a.id IS NOT NULL
+        AND (%s OR a.id IN (SELECT id FROM codes) OR a.id = (SELECT id FROM codes))
+        """
+            .formatted(earlierOperands);
+    assertBugShows(72, "more than one row", () -> client.execute(query));
+  }
+
+  /** Half this depth takes over 30 s, so the outcome does not depend on the machine. */
+  @Test
+  void errorOfDeeplyNestedKeysPrecedesTheTimeout() throws SQLException {
+    createCodes("nested_keys");
+    String input = "codes";
+    for (int depth = 0; depth < 28; depth++) {
+      input =
+          "(SELECT (SELECT b.id FROM %s b WHERE a.id = b.code::int) AS id, code FROM codes a)"
+              .formatted(input);
+    }
+    String query = "SELECT sum(id) FROM %s s WHERE id > 0".formatted(input);
+    client.execute("SET statement_timeout = '2s'");
+    SQLException error = catchThrowableOfType(SQLException.class, () -> client.execute(query));
+    assertBugShows(945, "57014|54001", () -> assertThat(error.getSQLState()).isEqualTo("22P02"));
   }
 
   private void createCodes(String schemaName) throws SQLException {

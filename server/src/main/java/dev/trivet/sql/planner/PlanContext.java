@@ -226,8 +226,11 @@ public final class PlanContext {
     maxCopiedInputSize = operatorCount;
   }
 
+  /** A join can take several copies, so this leaves most of the limit on copied operators. */
   boolean canCopyJoinInput(PlanNode input) {
-    return Plans.listNodes(input).size() <= maxCopiedInputSize;
+    int operatorCount = Plans.listNodes(input).size();
+    return operatorCount <= maxCopiedInputSize
+        && copiedNodeCount + operatorCount <= SqlLimits.MAX_COPIED_NODE_COUNT / 4;
   }
 
   /** Returns the identifier of a new recursive table, which no stored table has. */
