@@ -22,6 +22,12 @@ never a later one, which excludes bug 2662. Workers count only for a coordinator
 **Cost.** Two messages a second from each coordinator, and [one round trip](bug-3003-resumed-coordinator-uses-its-stopped-clock.md) for a commit. A coordinator with a skewed clock takes no writes. If a
 coordinator is declared gone and the other two disagree, both can refuse.
 
-**Open.** Two of three clocks that are ahead by the same amount still have the old effect. At that moment they look like time that has passed.
+**A step of all clocks.** A running process can tell a step from time that has passed, by its monotonic clock. `ClockSteps` keeps a forward step out of the release of retained rows until
+`trivet.retention` has really passed (`ClockSkewTest.stepOfAllClocksReleasesNoDroppedTable`). After a correct step or a suspension, rows stay up to that much longer.
+
+**Open.** Coordinators that *start* with clocks far ahead still release the retained rows. They see the same as after a stop of that length. Counting only a process's own uptime
+would keep the rows, but a cluster that restarts daily would then release none by age. The query history still follows the time of day; `ClockSteps` was not tried for it.
+Clocks that are ahead together also still date commits in the future.
 After their correction, the later commits' true times are not known, because they were not stored. Lowering the stored times was
-rejected: two clocks that are behind would then rewrite true times. `CommitClockTest` is the expected failure.
+rejected: two clocks that are behind would then rewrite true times. An error for a read of the past of a table with commits in the future would replace the wrong answer, but only until
+that time has come; it was not tried. `CommitClockTest` is the expected failure.

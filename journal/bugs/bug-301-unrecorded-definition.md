@@ -32,4 +32,8 @@ the copy and restarts. No worker got a message in between, so all disks are equa
 No earlier mark helps, because B has it too. The only other choice is not to acknowledge: 08007 for all DDL of a single coordinator while no worker can store a record. That was not
 built. It would fail `CREATE USER` before the workers start and `DROP TABLE` on full disks, and save no definition, whose only copy the operator has replaced.
 
+A second look found no other witness. The client has the acknowledgment, but the PostgreSQL protocol carries no version back. A record outside the data directory
+is rolled back with a restored machine. The lock file's identity (`PredecessorRecord`) tells a copy from the original directory, but not whether the copy is
+current, and every restore or reboot would raise it.
+
 `CoordinatorRollbackTest.singleCoordinatorNoticesALostDefinitionThatNoWorkerRecorded` is the expected failure.

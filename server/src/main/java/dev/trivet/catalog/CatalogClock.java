@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 
 /**
@@ -21,4 +22,12 @@ public interface CatalogClock {
 
   /** Returns the time from which retention periods count back. If in doubt, it is too early. */
   long getRetentionMicros();
+
+  /**
+   * Like {@link #getRetentionMicros()}, but ignores a forward step of all clocks until {@code
+   * period} has really passed, so that the step shortens no retention of that length.
+   */
+  default long getRetentionMicros(Duration period) {
+    return getRetentionMicros();
+  }
 }

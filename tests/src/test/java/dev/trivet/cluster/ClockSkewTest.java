@@ -150,6 +150,21 @@ class ClockSkewTest extends LoadFixture {
         .hasMessageContaining("behind");
   }
 
+  /** Bug 2471. */
+  @Test
+  void stepOfAllClocksReleasesNoDroppedTable() throws SQLException {
+    startClusterWithTables(3);
+    executeSql(COORDINATOR, "INSERT INTO sales VALUES (1); DROP TABLE sales");
+
+    cluster.getCoordinatorIds().forEach(nodeId -> skews.put(nodeId, Duration.ofDays(100)));
+    cluster.getCoordinatorIds().forEach(nodeId -> getCatalogClock(nodeId).checkLocalClock());
+    waitForMaintenanceRounds();
+    skews.clear();
+
+    executeSql(COORDINATOR, "UNDROP TABLE sales");
+    assertThat(selectRows(COORDINATOR, "TABLE sales")).containsExactly("1");
+  }
+
   @Test
   void stepOfAllClocksRefusesNothing() throws SQLException {
     startClusterWithTables(3);

@@ -4,10 +4,12 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.SnapshotLeases;
+import dev.trivet.catalog.SystemSetting;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.membership.WorkerStatus;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,7 +37,9 @@ record HistoryReleaser(Catalog catalog) {
     ReleasePlan plan =
         new ReleasePlan(
             state,
-            catalog.getClock().getRetentionMicros(),
+            catalog
+                .getClock()
+                .getRetentionMicros(Duration.ofMillis(SystemSetting.RETENTION.getValue(state))),
             inventory.replies(),
             pinnedIds,
             workers);

@@ -64,6 +64,7 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
   private final List<String> peerIds;
   private final Duration timeout;
   private final PeriodicTask task;
+  private final ClockSteps steps = new ClockSteps(MAX_SKEW_MICROS);
   private final Map<String, Sample> samples = new ConcurrentHashMap<>();
   private final Map<String, Baseline> baselines = new HashMap<>();
   private final Map<String, CompletableFuture<Boolean>> pendingCalls = new ConcurrentHashMap<>();
@@ -125,6 +126,12 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
     long localMicros = clock.getEpochMicros();
     long medianMicros = computeMedianMicros(current, localMicros);
     return localMicros - medianMicros > MAX_SKEW_MICROS ? medianMicros : localMicros;
+  }
+
+  @Override
+  public long getRetentionMicros(Duration period) {
+    return steps.removeRecentSteps(
+        getRetentionMicros(), getMonotonicMicros(), TimeUnit.MICROSECONDS.convert(period));
   }
 
   @Override
@@ -209,6 +216,9 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
   }
 
   private void refreshSamples() {
+    // A pause between the two reads must not look like a step back.
+    long monotonicMicros = getMonotonicMicros();
+    steps.addReading(clock.getEpochMicros(), monotonicMicros);
     long skewMicros = computeSkewMicros(listValidSamples());
     if (skewMicros != 0 && !wasSkewed) {
       LOG.error(describeSkew(skewMicros));
