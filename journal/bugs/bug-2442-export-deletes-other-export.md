@@ -24,7 +24,7 @@ Three more changes end that:
 `delayedRequestDoesNotCompleteAnotherExport` in `S3FaultTest`.
 
 On real processes, 424 of 4,579 exports with a short timeout gave 08007, and all of those were complete. None of the 2,187 with 57014 had `_SUCCESS` or a data file.
-Eight of those left a worker's hidden temporary file. That run used a copy of the script of bug 2761 that accepts 08007.
+Eight of those left a worker's hidden temporary file ([bug 3125](bug-3125-canceled-export-leaves-an-upload.md)). That run used a copy of the script of bug 2761 that accepts 08007.
 
 **Cost.** One more request for each file, and about eight for each export. `_SUCCESS` is no longer empty, and the files' names differ between
 exports. A cancellation during the last three requests gives 08007 and keeps the files, where it gave 57014 and deleted them.

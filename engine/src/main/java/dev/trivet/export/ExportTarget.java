@@ -20,11 +20,16 @@ public record ExportTarget(
   public String formatFileName(int task, int lane, int fileIndex) {
     return String.format(
         Locale.ROOT,
-        "%s%04d-%02d-%010d%05d.parquet",
+        "%s%04d-%02d%s%05d.parquet",
         FILE_PREFIX,
         task,
         lane,
-        Integer.toUnsignedLong(markerName.hashCode()),
+        formatNameInfix(markerName),
         fileIndex);
+  }
+
+  /** Returns what the names of all files of the export with {@code markerName} contain. */
+  public static String formatNameInfix(String markerName) {
+    return String.format(Locale.ROOT, "-%010d", Integer.toUnsignedLong(markerName.hashCode()));
   }
 }

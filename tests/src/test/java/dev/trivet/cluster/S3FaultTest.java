@@ -3,8 +3,10 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.export.ExportTarget;
 import dev.trivet.io.Futures;
 import dev.trivet.io.external.ObjectStore;
+import dev.trivet.io.external.ObjectUpload;
 import dev.trivet.io.external.StoreLocation;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
@@ -159,6 +161,31 @@ class S3FaultTest extends ExportFixture {
     } else {
       assertThat(server.getObjects()).isEmpty();
     }
+  }
+
+  /** Bug 3125. A late worker finishes a file while it still sees the marker. */
+  @Test
+  void failedExportDiscardsOnlyItsOwnLateUpload() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    ObjectStore store = location.openStore();
+    List<ObjectUpload.Receipt> receipts = new CopyOnWriteArrayList<>();
+    server.setInterceptor(
+        request -> {
+          if (request.hasMethod("DELETE") && request.key().contains("_INCOMPLETE")) {
+            for (String markerName : List.of(request.key().substring(" a/".length()), "other")) {
+              String name =
+                  new ExportTarget(location, markerName, List.of(), List.of())
+                      .formatFileName(0, 0, 0);
+              receipts.add(store.beginUpload(name).finishUpload());
+            }
+          }
+          return request.key().endsWith("_SUCCESS") && request.sendError(403, "AccessDenied");
+        });
+    getClient().assertError(createCall(location, "SELECT 1"), "58030");
+
+    assertFails(
+        SqlState.UNDEFINED_FILE, "NoSuchUpload", () -> store.publishUpload(receipts.getFirst()));
+    store.publishUpload(receipts.getLast());
   }
 
   private void cancelExport(String method, String name, String sqlState) throws SQLException {

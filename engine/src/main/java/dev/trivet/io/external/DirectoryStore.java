@@ -112,10 +112,13 @@ record DirectoryStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public void discardUploads(String namePrefix) {
+  public void discardUploads(String namePrefix, String nameInfix) {
     listFiles(
             "",
-            name -> name.startsWith("." + namePrefix) && name.endsWith(TEMPORARY_SUFFIX),
+            name ->
+                name.startsWith("." + namePrefix)
+                    && name.contains(nameInfix)
+                    && name.endsWith(TEMPORARY_SUFFIX),
             Integer.MAX_VALUE)
         .forEach(this::deleteObject);
   }

@@ -41,7 +41,12 @@ public interface ObjectStore {
   void publishUpload(ObjectUpload.Receipt receipt);
 
   /** Frees the unpublished uploads, of any process, whose names start with {@code namePrefix}. */
-  void discardUploads(String namePrefix);
+  default void discardUploads(String namePrefix) {
+    discardUploads(namePrefix, "");
+  }
+
+  /** The same for those whose names also contain {@code nameInfix}. */
+  void discardUploads(String namePrefix, String nameInfix);
 
   /** Returns {@code length} bytes, or fewer at the end of the object. */
   byte[] readRange(String name, long offset, int length);

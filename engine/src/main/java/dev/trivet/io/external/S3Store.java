@@ -100,7 +100,7 @@ final class S3Store implements ObjectStore {
 
   /** Each listing starts from the beginning, because the uploads of the previous one are gone. */
   @Override
-  public void discardUploads(String namePrefix) {
+  public void discardUploads(String namePrefix, String nameInfix) {
     Set<String> abortedIds = new HashSet<>();
     for (int previousCount = -1; abortedIds.size() > previousCount; ) {
       previousCount = abortedIds.size();
@@ -112,7 +112,7 @@ final class S3Store implements ObjectStore {
       for (XmlElement upload : page.childrenWithName("Upload")) {
         String name = client.getName(page, upload);
         String uploadId = upload.content("UploadId");
-        if (!name.contains("/") && abortedIds.add(uploadId)) {
+        if (!name.contains("/") && name.contains(nameInfix) && abortedIds.add(uploadId)) {
           S3Upload.abortUpload(client, name, uploadId);
         }
       }

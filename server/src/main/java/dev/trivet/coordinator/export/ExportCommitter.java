@@ -221,6 +221,9 @@ public final class ExportCommitter implements AutoCloseable {
       requireMarker();
       discardUploads();
       runForAll(publishedFiles, file -> deleteOwnObject(file.name()));
+      deleteMarker();
+      // A worker keeps each file that it has finished before now, and discards any later one.
+      store.discardUploads(ExportTarget.FILE_PREFIX, ExportTarget.formatNameInfix(markerName));
     }
     deleteMarker();
   }
