@@ -57,3 +57,21 @@ Data seed 62 and traffic seed 62, on another machine of the same kind, so these 
 committed its baskets and before it had committed their sales, and DuckDB gives 3,801 for that snapshot. The reference had assumed that baskets
 without sales change no answer, which is false for an anti join. It now accepts that snapshot while the load runs. With that answer counted as an
 infinite wait, the row's 95th percentile was 17.22 s.
+
+## Ten at once, and a new cluster of dense-40
+
+Data seed 62 and traffic seed 62, on otherwise idle machines with 32 AMD EPYC cores. Every answer was verified.
+
+| Seconds until the last of ten queries ends, in three alternating runs | ded4da57 | 640be65c |
+|---|---|---|
+| Draw 62 | 32.5, 33.8, 30.1 | 34.3, 34.5, 30.5 |
+| Draw 63 | 20.4, 21.0, 20.1 | 20.5, 20.6, 20.0 |
+| Draw 64 | 24.2, 23.6, 24.8 | 24.2, 24.3, 22.7 |
+
+| `dense-40`, the first run on a new cluster, once each | Median | 95th percentile (projected) | Longest |
+|---|---|---|---|
+| ded4da57 | 2.23 s | 12.52 s (626 s) | 18.8 s |
+| 640be65c | 2.46 s | 14.69 s (735 s) | 23.1 s |
+
+Both resemble the first run of fd65e904, whose 765 s had been blamed on a disturbance. So the published 397 s was not what the documented command
+gives, and the docs now have the new figure. These two runs were on different machines, and cannot show whether the fixes cost the difference between them.

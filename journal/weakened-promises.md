@@ -20,7 +20,7 @@ Model-labelled reviews found these.
 | A revocation holds in cursors. | Unchanged for `DROP USER` and `NOLOGIN` | A cursor outlasts only `REVOKE`, which was new, as it does in PostgreSQL. |
 | A small join is not slowed by other queries. | Open as bugs [940](bugs/bug-812-large-result-starves-joins.md) and [1284](bugs/bug-1284-joins-spill-beside-underestimated-plans.md) | |
 | Invalid `time` text has PostgreSQL's SQLSTATE. | Restored: bug 1481 | |
-| Published figures | Fewer | Ten queries at once were last measured at 3e0dd83: 286 to 295 s projected, against 360 s. The answers of the published `dense-40` run were not verified, as its page says; those of [two other runs](waits-under-load.md) were. Neither was measured again. |
+| Published figures | Fewer | Restored: ten queries at once, and a verified run of `dense-40`, [are measured again](waits-under-load.md#ten-at-once-and-a-new-cluster-of-dense-40). |
 | `trivet load` accepts unmarked headers, an undecided `1.234` and an empty `--replace`. | Weaker: each needs an option | Each was a guess that stored wrong rows, or emptied a table, with exit status 0. |
 
 ## Between 259d100 and 4b242d6e
