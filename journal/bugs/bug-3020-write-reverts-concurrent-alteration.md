@@ -13,4 +13,4 @@ The migration was lost, or values were stored in the next column.
 The rows could as well have come from the copy, so that expectation was the bug.
 
 **Cost.** A transaction that queries a table, and writes it after a concurrent `ALTER TABLE`, gives 40001. In PostgreSQL the alteration waits.
-One that only reads an altered table sees its new definition, as `READ COMMITTED` promises.
+One that only reads an altered table sees its new definition, as `READ COMMITTED` promises, unless it has [created a table](bug-3202-copy-of-altered-source.md).

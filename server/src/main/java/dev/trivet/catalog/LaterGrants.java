@@ -5,7 +5,9 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,23 +25,35 @@ record LaterGrants(
     LongFunction<RoleRights> getBaseRights) {
   /** Returns whether the session's read of {@code object} would show what no state has allowed. */
   boolean revealsFormerVersion(CatalogObject object) {
-    return states.hasOldSnapshot()
-        && findVersion(states.base(), object.id()) instanceof StoredRelation relation
-        && !canRead(sessionUser, relation)
-        && !(canRead(role, relation)
-            && getBaseRights.apply(sessionUser.id()).hasPrivilege(role, Privilege.MEMBER))
-        && hasChanged(relation);
+    return findUnreadableVersion(object).filter(this::hasChanged).isPresent();
   }
 
-  /** The same for a read of {@code relation} by {@code view}, with the rights of its owner. */
+  /**
+   * The same for a read of {@code relation} by {@code view}, with the rights of its owner. The
+   * view, or one above it, may have got a filter before that grant.
+   */
   boolean revealsFormerVersion(View view, StoredRelation relation) {
-    return revealsFormerVersion(relation)
-        && !(view.equals(findVersion(states.base(), view.id()))
-            && getBaseRights
-                .apply(view.getOwnerId())
-                .hasPrivilege(
-                    Objects.requireNonNull(findVersion(states.base(), relation.id())),
-                    Privilege.SELECT));
+    return findUnreadableVersion(relation)
+        .filter(old -> !canOwnerRead(view, old))
+        .filter(old -> hasChanged(old) || hasChangedReader(view))
+        .isPresent();
+  }
+
+  /** Returns the snapshot's version of a relation, if that snapshot forbids the session's read. */
+  private Optional<StoredRelation> findUnreadableVersion(CatalogObject object) {
+    return states.hasOldSnapshot()
+            && findVersion(states.base(), object.id()) instanceof StoredRelation relation
+            && !canRead(sessionUser, relation)
+            && !(canRead(role, relation)
+                && getBaseRights.apply(sessionUser.id()).hasPrivilege(role, Privilege.MEMBER))
+        ? Optional.of(relation)
+        : Optional.empty();
+  }
+
+  private boolean canOwnerRead(View view, StoredRelation relation) {
+    return findVersion(states.base(), view.id()) instanceof StoredRelation old
+        && old.findQuery().filter(view::equals).isPresent()
+        && getBaseRights.apply(view.getOwnerId()).hasPrivilege(relation, Privilege.SELECT);
   }
 
   private boolean canRead(User user, StoredRelation relation) {
@@ -51,8 +65,18 @@ record LaterGrants(
 
   /** A view has changed if any relation that it reads has. */
   private boolean hasChanged(StoredRelation relation) {
+    return reachesChange(relation.id(), View::dependencyIds);
+  }
+
+  private boolean hasChangedReader(View view) {
+    return reachesChange(
+        view.id(),
+        input -> states.base().findDependents(input.id()).stream().map(View::id).toList());
+  }
+
+  private boolean reachesChange(long relationId, Function<View, List<Long>> listNextIds) {
     Set<Long> visitedIds = new HashSet<>();
-    Deque<Long> pendingIds = new ArrayDeque<>(List.of(relation.id()));
+    Deque<Long> pendingIds = new ArrayDeque<>(List.of(relationId));
     while (!pendingIds.isEmpty()) {
       long id = pendingIds.remove();
       CatalogObject old = findVersion(states.base(), id);
@@ -60,7 +84,7 @@ record LaterGrants(
         return true;
       }
       if (old instanceof View view) {
-        view.dependencyIds().stream().filter(visitedIds::add).forEach(pendingIds::add);
+        listNextIds.apply(view).stream().filter(visitedIds::add).forEach(pendingIds::add);
       }
     }
     return false;

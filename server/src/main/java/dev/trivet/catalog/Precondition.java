@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -120,26 +121,39 @@ public sealed interface Precondition {
     }
   }
 
+  /** Like {@link KnownRelation}, with equal pinned columns too. Formats before 7 stored this. */
+  record SameRelation(String name, @Nullable Long tableId, @Nullable View view)
+      implements Precondition {
+    @Override
+    public void checkState(CatalogState state) {
+      new KnownRelation(name, tableId, view).checkRelation(state, View::hasSameDefinition);
+    }
+  }
+
   /**
    * The name denotes this table, this view, or nothing if both are null. A materialized view has
    * both.
    */
-  record SameRelation(String name, @Nullable Long tableId, @Nullable View view)
+  record KnownRelation(String name, @Nullable Long tableId, @Nullable View view)
       implements Precondition {
-    public static SameRelation of(CatalogState state, String name) {
+    public static KnownRelation of(CatalogState state, String name) {
       Table table = state.tables().get(name);
       return table == null
-          ? new SameRelation(name, null, state.views().get(name))
-          : new SameRelation(name, table.id(), table.findQuery().orElse(null));
+          ? new KnownRelation(name, null, state.views().get(name))
+          : new KnownRelation(name, table.id(), table.findQuery().orElse(null));
     }
 
     @Override
     public void checkState(CatalogState state) {
-      SameRelation current = of(state, name);
+      checkRelation(state, View::hasSameQuery);
+    }
+
+    private void checkRelation(CatalogState state, BiPredicate<View, View> isSame) {
+      KnownRelation current = of(state, name);
       boolean isSameView =
           view == null
               ? current.view == null
-              : current.view != null && view.hasSameDefinition(current.view);
+              : current.view != null && isSame.test(view, current.view);
       if (!isSameView || !Objects.equals(tableId, current.tableId)) {
         throw createConflict(
             "another transaction has created, replaced or dropped relation \"%s\"",
@@ -339,10 +353,13 @@ public sealed interface Precondition {
 
     @Override
     public void checkState(CatalogState state) {
-      state
-          .findObject(objectId)
-          .filter(object -> !object.getAcl().grants().equals(grants))
-          .ifPresent(_ -> new RetainedGrants(objectId, grants).checkState(state));
+      CatalogObject object = state.findObject(objectId).orElse(null);
+      // A grant that has gained its option is still there.
+      if (object != null
+          && !object.getAcl().grants().equals(grants)
+          && !object.getAcl().addGrants(grants).equals(object.getAcl())) {
+        throw createConflict("another transaction has revoked rights on %s", object.formatName());
+      }
     }
   }
 

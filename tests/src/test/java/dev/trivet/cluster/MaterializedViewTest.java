@@ -195,6 +195,7 @@ class MaterializedViewTest extends LoadFixture {
       second.execute("ALTER TABLE u ADD b int");
       first.execute("COMMIT; INSERT INTO u VALUES (2, 7); REFRESH MATERIALIZED VIEW pair");
       first.assertRows("TABLE pair", "2");
+      first.execute("ALTER TABLE t DROP a; ALTER TABLE u DROP b");
       first.execute("BEGIN; CREATE MATERIALIZED VIEW late AS TABLE u");
       second.execute("DROP TABLE u CASCADE");
       first.assertError("COMMIT", "42P01");

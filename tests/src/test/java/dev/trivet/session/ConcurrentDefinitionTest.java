@@ -91,6 +91,8 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           GRANT SELECT ON order_view TO @group; COMMIT; BEGIN; ALTER VIEW order_view RENAME TO old | REVOKE SELECT ON order_view FROM @group | SELECT 1
           CREATE VIEW @a.joined AS SELECT 1 AS one FROM orders NATURAL JOIN archive; ALTER TABLE orders ADD tax int; ALTER TABLE archive ADD tax int; COMMIT; BEGIN; ALTER TABLE orders DROP tax | CREATE OR REPLACE VIEW @a.joined AS SELECT 1 AS one FROM orders NATURAL JOIN archive | SELECT 1
           CREATE TABLE stock (id int, amount int); CREATE VIEW joined AS SELECT id FROM orders NATURAL JOIN stock; COMMIT; BEGIN; ALTER TABLE orders RENAME price TO total | ALTER TABLE stock RENAME amount TO total | SELECT 1
+          CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price, ADD tax int | INSERT INTO copy TABLE orders
+          CREATE TABLE copy AS SELECT * FROM orders WHERE false | ALTER TABLE orders DROP price, ADD tax int | INSERT INTO copy TABLE orders
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           ALTER TABLE orders DROP price | ALTER SCHEMA @a RENAME TO @old | SELECT 1
@@ -136,6 +138,12 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           REVOKE SELECT ON ALL TABLES IN SCHEMA @a FROM @group | ALTER TABLE orders RENAME TO old | SELECT 1
           GRANT SELECT ON orders TO @group; COMMIT; BEGIN; REVOKE SELECT ON orders FROM @group | ALTER TABLE orders ADD tax int | SELECT 1
           ALTER TABLE orders RENAME TO old | GRANT SELECT ON orders TO @group; REVOKE SELECT ON secrets FROM @user | SELECT 1
+          TABLE orders | ALTER TABLE orders ADD tax int | CREATE TABLE copy AS TABLE orders
+          CREATE TABLE copy (LIKE orders); INSERT INTO copy TABLE orders | ALTER TABLE orders DROP price | SELECT 1
+          TABLE order_view | ALTER TABLE orders ADD tax int | CREATE VIEW outer_view AS TABLE order_view
+          TABLE order_view | ALTER TABLE orders ADD tax int | DROP VIEW order_view
+          GRANT SELECT ON order_view TO @group; COMMIT; BEGIN; REVOKE SELECT ON order_view FROM @group | ALTER TABLE orders ADD tax int | SELECT 1
+          GRANT SELECT ON orders TO @group; COMMIT; BEGIN; ALTER TABLE orders RENAME TO old | GRANT SELECT ON orders TO @group WITH GRANT OPTION | SELECT 1
           ALTER TABLE orders ADD cost int; CREATE TABLE copy (LIKE orders); CREATE TABLE second (LIKE copy) | INSERT INTO archive VALUES (3) | DROP TABLE orders, copy CASCADE
           DROP TABLE @b.orders; COMMIT; BEGIN; UNDROP TABLE @b.orders | TRUNCATE orders | DELETE FROM @b.orders
           CREATE TABLE copy AS TABLE secret_view | DROP VIEW secret_view | SELECT 1
@@ -178,8 +186,7 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
     executeSql(user, "BEGIN; " + firstSql);
     executeSql(client, concurrentSql);
     executeSql(user, "COMMIT; REFRESH MATERIALIZED VIEW stored");
-    user.assertRows(
-        "SELECT id + price FROM joined UNION ALL SELECT id + price FROM stored", "6", "6");
+    user.assertRows("TABLE joined UNION ALL TABLE stored", "1|5", "1|5");
   }
 
   @ParameterizedTest

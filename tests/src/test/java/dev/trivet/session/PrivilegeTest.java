@@ -105,6 +105,8 @@ class PrivilegeTest extends SqlClientTestBase {
           CREATE VIEW @view AS TABLE @table | CREATE OR REPLACE VIEW @view AS TABLE @table LIMIT 0 | GRANT SELECT ON @view TO @user | TABLE @view
           CREATE VIEW @view AS TABLE @table; CREATE VIEW @outer AS TABLE @view | CREATE OR REPLACE VIEW @view AS TABLE @table LIMIT 0 | GRANT SELECT ON @outer TO @user | TABLE @outer
           CREATE VIEW @view AS TABLE @table; ALTER VIEW @view OWNER TO @user | TRUNCATE @table | GRANT SELECT ON @table TO @user | TABLE @view
+          CREATE ROLE @owner; CREATE VIEW @view AS TABLE @table; ALTER VIEW @view OWNER TO @owner; GRANT SELECT ON @view TO @user | CREATE OR REPLACE VIEW @view AS TABLE @table LIMIT 0 | GRANT SELECT ON @table TO @owner | TABLE @view
+          CREATE ROLE @owner; CREATE VIEW @view AS TABLE @table; ALTER VIEW @view OWNER TO @owner; CREATE VIEW @outer AS TABLE @view; GRANT SELECT ON @outer TO @user | CREATE OR REPLACE VIEW @outer AS TABLE @view LIMIT 0 | GRANT SELECT ON @table TO @owner | TABLE @outer
           CREATE SCHEMA @schema; ALTER TABLE @table SET SCHEMA @schema; SET search_path = public, @schema; GRANT SELECT ON @table TO PUBLIC | TRUNCATE @table | GRANT USAGE ON SCHEMA @schema TO @user | TABLE @schema.@table
           ALTER USER @user NOINHERIT; GRANT SELECT ON @table TO @role; REVOKE @role FROM @user | TRUNCATE @table | GRANT @role TO @user | SET LOCAL ROLE @role; TABLE @table
           """)
@@ -118,6 +120,22 @@ class PrivilegeTest extends SqlClientTestBase {
     user.assertError(addPrefix(read), "40001", "privilege to read");
     user.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ");
     user.execute(addPrefix(read));
+  }
+
+  @Test
+  void oldSnapshotRefreshesAViewWhoseOwnerLacksUsageOfTheSource() throws SQLException {
+    client.execute(
+        addPrefix(
+            """
+            CREATE SCHEMA @schema; CREATE TABLE @schema.source (id int); GRANT SELECT ON @schema.source TO @user;
+            CREATE MATERIALIZED VIEW @stored AS TABLE @schema.source; ALTER MATERIALIZED VIEW @stored OWNER TO @user;
+            INSERT INTO @schema.source VALUES (1)\
+            """));
+    user.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+    client.execute(addPrefix("INSERT INTO @schema.source VALUES (2)"));
+    user.execute(addPrefix("REFRESH MATERIALIZED VIEW @stored; COMMIT"));
+    user.assertRows(addPrefix("TABLE @stored"), "1");
+    client.execute(addPrefix("DROP SCHEMA @schema CASCADE"));
   }
 
   @Test

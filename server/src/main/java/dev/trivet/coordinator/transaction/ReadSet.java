@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,11 +51,23 @@ final class ReadSet {
 
   private final PrivilegeUses privilegeUses = new PrivilegeUses();
 
+  /** The tables that were read before a table was created, which may have their columns. */
+  private final Set<Long> copiedTableIds = new HashSet<>();
+
+  private boolean hasStatementCreatedTable;
   private boolean includesConcurrentRows;
   private CatalogState statementState = CatalogState.EMPTY;
 
   void beginStatement(CatalogState committedState) {
     statementState = committedState;
+    if (hasStatementCreatedTable) {
+      hasStatementCreatedTable = false;
+      copiedTableIds.addAll(firstReadDefinitions.keySet());
+    }
+  }
+
+  void recordTableCreation() {
+    hasStatementCreatedTable = true;
   }
 
   CatalogState getStatementState() {
@@ -130,9 +143,18 @@ final class ReadSet {
               recordRelation(committed.getKey());
               resolvedNames.recordRead(committed, statementState);
               if (committed instanceof Table table) {
-                firstReadDefinitions.putIfAbsent(table.id(), Precondition.SameDefinition.of(table));
+                recordDefinition(table);
               }
             });
+  }
+
+  /** Rows with other columns than an earlier copy's would be stored in the wrong ones. */
+  private void recordDefinition(Table table) {
+    Precondition current = Precondition.SameDefinition.of(table);
+    Precondition first = firstReadDefinitions.computeIfAbsent(table.id(), _ -> current);
+    if (!first.equals(current) && copiedTableIds.contains(table.id())) {
+      preconditions.add(first);
+    }
   }
 
   void recordLookup(NameLookup lookup) {
@@ -147,7 +169,7 @@ final class ReadSet {
   }
 
   private void recordRelation(String name) {
-    firstReadRelations.putIfAbsent(name, Precondition.SameRelation.of(statementState, name));
+    firstReadRelations.putIfAbsent(name, Precondition.KnownRelation.of(statementState, name));
     findSchema(name)
         .ifPresent(
             schema ->
@@ -216,7 +238,7 @@ final class ReadSet {
 
   /** Requires that {@code name} denotes the same table, or the same view with the same query. */
   void requireName(String name) {
-    preconditions.add(Precondition.SameRelation.of(statementState, name));
+    preconditions.add(Precondition.KnownRelation.of(statementState, name));
     requireReadRelation(name);
   }
 

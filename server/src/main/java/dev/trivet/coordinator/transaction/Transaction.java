@@ -162,6 +162,7 @@ public final class Transaction implements AutoCloseable {
   public Table createTable(String name, TableLayout layout, ObjectProperties properties) {
     checkOpen();
     requireReadRelation(properties.schemaId(), name);
+    readSet.recordTableCreation();
     long tableId = transactions.reserveId(List.of());
     stageChange(new Change.CreateTable(tableId, name, layout, properties));
     return Table.createEmpty(tableId, name, layout).withProperties(properties);
