@@ -26,6 +26,10 @@ final class CoordinatorProcesses {
     Processes {
       displaced = Objects.requireNonNullElse(displaced, Set.of());
     }
+
+    boolean hasProcesses() {
+      return !current.isEmpty() || !displaced.isEmpty() || !replaced.isEmpty();
+    }
   }
 
   private final Set<ProcessId> current = new HashSet<>();

@@ -260,7 +260,10 @@ public final class Node implements AutoCloseable {
                 opened.getIncarnation(),
                 clock.getEpochMicros(),
                 TimeUnit.NANOSECONDS.toMicros(clock.getNanoTime())));
-    config.coordinators().forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
+    // Another process may be at this node's own configured address.
+    config.coordinators().stream()
+        .filter(peer -> !peer.nodeId().equals(config.getNodeId()))
+        .forEach(peer -> opened.setAddress(peer.nodeId(), peer.toSocketAddress()));
     return opened;
   }
 }

@@ -3,6 +3,7 @@ package dev.trivet.node;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.cpu.KernelTimeSlice;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeConfig.CoordinatorOptions;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +25,7 @@ public final class NodeProcess {
     if (arguments.length != 1) {
       exitWithError("expected one argument, the path of the node's TOML file");
     }
+    Transport.limitLookupCache();
     Long sliceMillis = Long.getLong(KernelTimeSlice.MILLIS_PROPERTY);
     if (sliceMillis != null) {
       KernelTimeSlice.requestSlice(Duration.ofMillis(sliceMillis));

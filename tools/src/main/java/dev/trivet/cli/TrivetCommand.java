@@ -1,9 +1,9 @@
 package dev.trivet.cli;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.network.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.security.Security;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
@@ -62,8 +62,7 @@ public final class TrivetCommand {
         System.exit(CommandLine.ExitCode.USAGE);
       }
     }
-    // The JVM's own cache would name a replaced machine for 30 s after its host name has moved.
-    Security.setProperty("networkaddress.cache.ttl", "1");
+    Transport.limitLookupCache();
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -17,6 +17,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -335,7 +336,13 @@ final class Network implements AutoCloseable {
       return;
     }
     if (peer.getNodeId().equals(config.nodeId())) {
-      connectPeer(peer, address);
+      // For a dual-stack wildcard the JDK would dial ::1, which the host may have disabled.
+      boolean isWildcard = !address.isUnresolved() && address.getAddress().isAnyLocalAddress();
+      connectPeer(
+          peer,
+          isWildcard
+              ? new InetSocketAddress(InetAddress.getLoopbackAddress(), address.getPort())
+              : address);
       return;
     }
     // A replaced process may still listen at the last address of the name.

@@ -14,6 +14,7 @@ import dev.trivet.io.message.Reply;
 import dev.trivet.io.message.Request;
 import dev.trivet.io.network.RpcClient.EncodedRequest;
 import java.net.InetSocketAddress;
+import java.security.Security;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -77,6 +78,14 @@ public final class Transport implements AutoCloseable {
     if (config.listenAddress() != null) {
       network.listen(config.listenAddress());
     }
+  }
+
+  /**
+   * Limits the JVM's cache of host names, which would name a replaced machine for 30 s. It takes
+   * effect only before the first lookup of the process.
+   */
+  public static void limitLookupCache() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
   }
 
   public String getNodeId() {
@@ -223,6 +232,13 @@ public final class Transport implements AutoCloseable {
    * because the session with that node id may be with another process, which has dialed this one.
    */
   public <R> R callAtAddress(String nodeId, Request<R> request, Duration timeout) {
+    return callAtAddress(
+        nodeId, requireNonNull(network.getAddresses().get(nodeId)), request, timeout);
+  }
+
+  /** Like {@link #callAtAddress(String, Request, Duration)}, for the given {@code address}. */
+  public <R> R callAtAddress(
+      String nodeId, InetSocketAddress address, Request<R> request, Duration timeout) {
     try (Transport dialer =
         new Transport(
             new TransportConfig(
@@ -233,7 +249,7 @@ public final class Transport implements AutoCloseable {
                 1,
                 config.tls(),
                 config.tlsRequired()))) {
-      dialer.setAddress(nodeId, requireNonNull(network.getAddresses().get(nodeId)));
+      dialer.setAddress(nodeId, address);
       return Futures.await(dialer.call(nodeId, request), timeout);
     }
   }

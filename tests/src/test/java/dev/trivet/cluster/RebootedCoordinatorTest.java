@@ -1,0 +1,120 @@
+package dev.trivet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.trivet.cluster.ReplacedCoordinatorTest.ProcessId;
+import dev.trivet.cluster.ReplacedCoordinatorTest.Processes;
+import dev.trivet.io.Futures;
+import dev.trivet.io.network.Transport;
+import dev.trivet.node.Node;
+import dev.trivet.node.NodeAddress;
+import dev.trivet.node.NodeConfig;
+import dev.trivet.node.NodeMessages.Ping;
+import dev.trivet.storage.file.RecordFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The machine of a replaced coordinator boots again, on its old directory. */
+class RebootedCoordinatorTest extends LoadFixture {
+  private static final String PEER_ID = "coordinator-1";
+
+  private Transport successor;
+
+  @BeforeEach
+  void replaceCoordinator() throws IOException {
+    startCluster(3, 1);
+    InProcessCluster.waitUntil(
+        "its directory lists the peers", () -> !readProcesses(COORDINATOR).current().isEmpty());
+    cluster.killNode(COORDINATOR);
+    copyDirectory(cluster.getConfig(COORDINATOR).dataDirectories().getFirst(), getOldDirectory());
+    eraseDisks(COORDINATOR);
+    restartNode(COORDINATOR);
+    successor = cluster.getNode(COORDINATOR).getTransport();
+  }
+
+  /** Bug 3042. */
+  @Test
+  void outdatedLookupDoesNotEndTheSuccessor() {
+    ProcessId successorId = new ProcessId(COORDINATOR, successor.getIncarnation());
+    Transport peer = cluster.getNode(PEER_ID).getTransport();
+    InProcessCluster.waitUntil(
+        "the successor is recorded", () -> readProcesses(PEER_ID).current().contains(successorId));
+    // Until the duplicate's port is known, no process of its node id answers at this address.
+    peer.setAddress(COORDINATOR, peer.getAddress());
+    try (Node duplicate = startDuplicate()) {
+      AtomicInteger checkCount = new AtomicInteger();
+      duplicate
+          .getTransport()
+          .setRequestInterceptor(
+              request -> {
+                if (request.getClass().getSimpleName().equals("IdentifyProcess")) {
+                  checkCount.incrementAndGet();
+                }
+              });
+      peer.setAddress(COORDINATOR, duplicate.getTransport().getAddress());
+
+      InProcessCluster.waitUntil(
+          "the peer has repeatedly found the duplicate at the address",
+          () -> checkCount.get() >= 10 || readProcesses(PEER_ID).replaced().contains(successorId));
+    }
+    assertThat(readProcesses(PEER_ID).replaced()).doesNotContain(successorId);
+
+    peer.setAddress(COORDINATOR, successor.getAddress());
+    InProcessCluster.waitUntil(
+        "the successor is admitted again",
+        () ->
+            peer.getPeerIncarnation(COORDINATOR) == successor.getIncarnation()
+                && !successor.isRefused());
+    cluster.waitUntilReady();
+    createTable(COORDINATOR, "t");
+  }
+
+  /** Bug 3150. */
+  @Test
+  void callToTheOwnNodeIdStaysInTheProcess() {
+    try (Node duplicate = startDuplicate()) {
+      Transport transport = duplicate.getTransport();
+
+      assertThat(Futures.await(transport.call(COORDINATOR, new Ping()))).isTrue();
+
+      assertThat(transport.getPeerIncarnation(COORDINATOR)).isEqualTo(transport.getIncarnation());
+      assertThat(successor.getPeerIncarnation(COORDINATOR)).isEqualTo(successor.getIncarnation());
+    }
+  }
+
+  /** Starts only the transport and the fence. Another port stands for the old machine. */
+  private Node startDuplicate() {
+    NodeConfig config = cluster.getConfig(COORDINATOR);
+    return Node.assemble(
+        new NodeConfig(
+            new NodeAddress(COORDINATOR, NodeConfig.LOOPBACK, 0),
+            config.listenHost(),
+            List.of(getOldDirectory()),
+            config.secretFile(),
+            config.coordinators(),
+            config.memoryBytes(),
+            config.laneCount(),
+            config.throttles(),
+            config.faultInjection(),
+            config.timing(),
+            config.tls(),
+            config.coordinatorOptions()),
+        Function.identity());
+  }
+
+  private Path getOldDirectory() {
+    return directory.resolve("old-machine");
+  }
+
+  private Processes readProcesses(String nodeId) {
+    return RecordFiles.readRecord(
+            cluster.getNode(nodeId).getDisks().getFirst(), "coordinator-processes", Processes.class)
+        .orElse(new Processes(Set.of(), Set.of(), Set.of()));
+  }
+}
