@@ -126,6 +126,8 @@ class ReplacedCoordinatorTest extends LoadFixture {
                   && !original.isRefused());
       assertThat(isDialerRefused(peer.getNodeId(), duplicate.getIncarnation())).isTrue();
     }
+    // Reopening its Raft member takes at least 1 s, and a request would wait for only about 2 s.
+    cluster.waitUntilReady();
     createTable(COORDINATOR, "t");
   }
 
