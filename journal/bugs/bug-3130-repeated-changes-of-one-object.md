@@ -11,7 +11,7 @@
 | Loads and deletions | `LoadsEditor` keeps a working copy of the table for a run of them, and merges their statistics as a balanced tree. Their preconditions share one map of the deletions. |
 | Replica moves, and the checksums of one label | They are applied together. |
 | Added and dropped columns | Loads share their list of stored indexes. |
-| Columns, renames, constraints, comments, grants, memberships, replaced views, and loads between such changes | Still one copy or search each. `EntryCost` counts those in a trial before the commit, which gives 54000 at about a second. |
+| Columns, renames, constraints, comments, grants, memberships, replaced views, and loads between such changes | Still one copy or search each. `EntryCost` counts those in a trial before the commit, which gives 54000 at about a second [for one object](bug-3260-drop-owned-of-many-roles-is-refused.md). |
 | `DROP OWNED` and `DROP SCHEMA` with default privileges | The catalog has at most 100,000. |
 
 [The figures](../../docs/internals/catalog.md#size) come from `trivet benchmark catalog`. Persistent collections for grants and columns would avoid the refusal, but would slow each

@@ -65,15 +65,15 @@ public record Acl(List<Grant> grants) {
             .toList());
   }
 
-  Acl removeGrantee(long roleId) {
-    return new Acl(grants.stream().filter(grant -> grant.granteeId != roleId).toList());
+  Acl removeGrantees(Set<Long> roleIds) {
+    return new Acl(grants.stream().filter(grant -> !roleIds.contains(grant.granteeId)).toList());
   }
 
-  /** Keeps what other grantors have given to {@code roleId}. */
-  Acl removeGrantee(long roleId, long grantorId) {
+  /** Keeps what other grantors have given to {@code roleIds}. */
+  Acl removeGrantees(Set<Long> roleIds, long grantorId) {
     return new Acl(
         grants.stream()
-            .filter(grant -> grant.granteeId != roleId || grant.grantorId != grantorId)
+            .filter(grant -> !roleIds.contains(grant.granteeId) || grant.grantorId != grantorId)
             .toList());
   }
 
@@ -121,7 +121,7 @@ public record Acl(List<Grant> grants) {
   }
 
   private boolean wouldFormCycle(Grant grant, long ownerId) {
-    return !removeGrantee(grant.granteeId)
+    return !removeGrantees(Set.of(grant.granteeId))
         .addGrants(List.of(grant))
         .removeAbandonedGrants(ownerId)
         .grants

@@ -154,13 +154,8 @@ final class CatalogEditor {
       case Change.SetMaterializedQuery set -> objects.setMaterializedQuery(set.query());
       case Change.RefreshView refresh -> refreshes.refreshView(refresh);
       case Change.PutUser put -> objects.putUser(put.user(), put.replace());
-      case Change.DropUser drop -> objects.dropUser(drop.name());
-      case Change.EditObjects edit -> {
-        for (ObjectEdit each : edit.edits()) {
-          checkpoint.run();
-          objects.applyEdit(each);
-        }
-      }
+      case Change.DropUser drop -> cost.runRemoval(() -> objects.dropUser(drop.name()));
+      case Change.EditObjects edit -> objects.applyEdits(edit.edits(), checkpoint);
       case Change.BeginLoad begin -> runningLoads.put(entryId, begin.load().withId(entryId));
       case Change.AbortLoads abort -> abort.loadIds().forEach(this::abortLoad);
       case Change.SkipLoad skip -> skippedLabel = skip.label();
@@ -179,7 +174,7 @@ final class CatalogEditor {
           putTable(
               ColumnEdits.redefineTable(getTable(tables, redefine.tableId()), redefine, retention));
       case Change.DropColumn(long tableId, int index) ->
-          dropColumn(getTable(tables, tableId), index);
+          cost.runRemoval(() -> dropColumn(getTable(tables, tableId), index));
       case Change.RenameColumn(long tableId, int index, String newName) ->
           putTable(ColumnEdits.renameColumn(getTable(tables, tableId), index, newName));
     }
@@ -319,7 +314,6 @@ final class CatalogEditor {
   }
 
   private void dropColumn(Table table, int columnIndex) {
-    cost.countColumnEdit(table, retention.editHistory(table).getLoadCount());
     // An entry from before format 5 verifies no label, and must replay with its original outcome.
     hasDeletedRows |= !verifiedLabels.isEmpty() && hasPermanentRows(table);
     putTable(ColumnEdits.dropColumn(table, columnIndex, retention));

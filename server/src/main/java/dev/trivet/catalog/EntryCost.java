@@ -3,12 +3,15 @@ package dev.trivet.catalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.statistics.TableStatistics;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
  * Counts the work of an entry that grows with the product of its size and an object's size: each
- * edit copies its object. The unit is an element, such as a load, and takes about 100 ns.
+ * edit copies its object. The unit is an element, such as a load, and takes about 100 ns. Each
+ * object has its own count, so the number of objects in a statement causes no refusal.
  *
  * <p>Only a coordinator's trial before the commit has a limit, so no replay depends on the counts.
  */
@@ -25,7 +28,8 @@ final class EntryCost {
 
   private final long maxElementCount;
   private final Set<Object> editedKeys = new HashSet<>();
-  private long elementCount;
+  private final Map<Object, Long> elementCounts = new HashMap<>();
+  private boolean isCounting = true;
 
   EntryCost(long maxElementCount) {
     this.maxElementCount = maxElementCount;
@@ -49,36 +53,54 @@ final class EntryCost {
           case Schema _, Database _ -> 0;
         };
     addElements(
-        count + (acl == null ? 0 : (long) ELEMENTS_PER_GRANT * acl.grants().size()), object.name());
+        object.id(),
+        count + (acl == null ? 0 : (long) ELEMENTS_PER_GRANT * acl.grants().size()),
+        object.name());
   }
 
   void countDefaultAclEdit(DefaultAcl.Scope scope, Acl acl) {
     if (!editedKeys.add(scope)) {
-      addElements((long) ELEMENTS_PER_GRANT * acl.grants().size(), "default privileges");
+      addElements(scope, (long) ELEMENTS_PER_GRANT * acl.grants().size(), "default privileges");
     }
   }
 
   /** Counts what adding or dropping a column copies besides {@code table}'s loads. */
   void countColumnEdit(Table table, int retainedLoadCount) {
-    addElements(retainedLoadCount, table.name());
-    countSampleCopy(table.name(), table.statistics());
+    addElements(table.id(), retainedLoadCount, table.name());
+    countSampleCopy(table, table.statistics());
   }
 
-  void countSampleCopy(String tableName, TableStatistics statistics) {
+  void countSampleCopy(Table table, TableStatistics statistics) {
     // Only a decoded sample has a row count, so the state machine skips this.
     if (maxElementCount != Long.MAX_VALUE) {
       long valueCount = (long) statistics.decodeSample().rowCount() * statistics.types().size();
       addElements(
+          table.id(),
           Math.max(
               statistics.sample().data().length / SAMPLE_BYTES_PER_ELEMENT,
               valueCount / SAMPLE_VALUES_PER_ELEMENT),
-          tableName);
+          table.name());
     }
   }
 
   /** Counts a search for cycles that has visited {@code visitedCount} roles, views or grants. */
-  void countSearch(String objectName, long visitedCount) {
-    addElements(ELEMENTS_PER_LOOKUP * visitedCount, objectName);
+  void countSearch(CatalogObject object, long visitedCount) {
+    addElements(object.id(), ELEMENTS_PER_LOOKUP * visitedCount, object.name());
+  }
+
+  /** All views share one count, because each replaced one of a chain visits the same readers. */
+  void countReaderSearch(View view, long readerCount) {
+    addElements(ObjectKind.VIEW, ELEMENTS_PER_LOOKUP * readerCount, view.name());
+  }
+
+  /** DROP and REVOKE are never refused. */
+  void runRemoval(Runnable removal) {
+    isCounting = false;
+    try {
+      removal.run();
+    } finally {
+      isCounting = true;
+    }
   }
 
   static void checkDefaultAclCount(Database before, Database after) {
@@ -92,12 +114,11 @@ final class EntryCost {
     }
   }
 
-  private void addElements(long count, String objectName) {
-    elementCount += count;
-    if (elementCount > maxElementCount) {
+  private void addElements(Object key, long count, String objectName) {
+    if (isCounting && elementCounts.merge(key, count, Long::sum) > maxElementCount) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          ("the transaction changes objects such as \"%s\" too often, and its commit would stall"
+          ("the transaction changes \"%s\" too often, and its commit would stall"
                   + " the catalog; split it into smaller transactions")
               .formatted(objectName));
     }

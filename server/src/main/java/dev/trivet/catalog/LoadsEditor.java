@@ -166,7 +166,7 @@ final class LoadsEditor {
 
   private void mergeAllStatistics() {
     if (unmergedCommitCount > 0) {
-      cost.countSampleCopy(table.name(), statistics.getFirst());
+      cost.countSampleCopy(table, statistics.getFirst());
       mergeStatistics(1);
       unmergedCommitCount = 0;
     }

@@ -3,9 +3,11 @@ package dev.trivet.catalog;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,7 @@ final class ObjectEditor implements CatalogObjects {
   private final WorkingMap<String, View> views;
   private final WorkingMap<String, User> users;
   private final EntryCost cost;
+  private final List<ObjectEdit.RevokeAll> revocations = new ArrayList<>();
   private Database database;
 
   ObjectEditor(CatalogState state, EntryCost cost) {
@@ -52,7 +55,31 @@ final class ObjectEditor implements CatalogObjects {
     return users;
   }
 
-  void applyEdit(ObjectEdit edit) {
+  /**
+   * Runs {@code checkpoint} before each edit. Consecutive {@code RevokeAll}s copy an object once.
+   */
+  void applyEdits(List<ObjectEdit> edits, Runnable checkpoint) {
+    for (ObjectEdit edit : edits) {
+      checkpoint.run();
+      if (!(edit instanceof ObjectEdit.RevokeAll)) {
+        finishRevocations();
+      }
+      if (isRemoval(edit)) {
+        cost.runRemoval(() -> applyEdit(edit));
+      } else {
+        applyEdit(edit);
+      }
+    }
+    finishRevocations();
+  }
+
+  private static boolean isRemoval(ObjectEdit edit) {
+    return edit.revokesPrivilege()
+        || edit instanceof ObjectEdit.RevokeRole
+        || (edit instanceof ObjectEdit.EditDefaultAcl defaults && defaults.edit().revoke());
+  }
+
+  private void applyEdit(ObjectEdit edit) {
     switch (edit) {
       case ObjectEdit.RenameView(long viewId, long schemaId, String newName) -> {
         View view = (View) getObject(viewId);
@@ -100,7 +127,7 @@ final class ObjectEditor implements CatalogObjects {
       case ObjectEdit.EditAcl(long objectId, AclEdit aclEdit) -> {
         CatalogObject object = getObject(objectId);
         cost.countSearch(
-            object.name(), aclEdit.countCycleCheckGrants(object.getAcl(), object.getOwnerId()));
+            object, aclEdit.countCycleCheckGrants(object.getAcl(), object.getOwnerId()));
         editProperties(
             object, old -> old.withAcl(editAcl(object.getAcl(), old.ownerId(), aclEdit)));
       }
@@ -113,7 +140,7 @@ final class ObjectEditor implements CatalogObjects {
             database.withDefaultAcl(
                 scope, editAcl(database.getDefaultAcl(scope), scope.ownerId(), aclEdit));
       }
-      case ObjectEdit.RevokeAll revoke -> revokeAll(revoke.roleId(), revoke.objectIds());
+      case ObjectEdit.RevokeAll revoke -> revocations.add(revoke);
       case ObjectEdit.GrantRole grant ->
           grantRole(getRole(grant.roleId()), getRole(grant.memberId()), grant.adminOption());
       case ObjectEdit.RevokeRole(long roleId, long memberId, boolean onlyAdminOption) ->
@@ -176,7 +203,7 @@ final class ObjectEditor implements CatalogObjects {
 
   private void requireDependencies(View view) {
     Set<Long> readerIds = collectReaders(getDefinedRelation(view)).keySet();
-    cost.countSearch(view.name(), readerIds.size());
+    cost.countReaderSearch(view, readerIds.size());
     for (String name : view.dependencies()) {
       StoredRelation input =
           view.findDependencyId(name)
@@ -348,35 +375,47 @@ final class ObjectEditor implements CatalogObjects {
         .forEach(this::getRole);
   }
 
-  private void revokeAll(long roleId, List<Long> objectIds) {
-    for (long objectId : objectIds) {
-      findObject(objectId)
-          .ifPresent(
-              object ->
-                  editProperties(
-                      object,
-                      old ->
-                          old.withAcl(
-                              object
-                                  .getAcl()
-                                  .removeGrantee(roleId, old.ownerId())
-                                  .removeAbandonedGrants(old.ownerId()))));
+  private void finishRevocations() {
+    if (revocations.isEmpty()) {
+      return;
     }
-    for (DefaultAcl entry :
-        database.findDefaultAcls(IndexKey.Kind.ROLE.createKey(roleId)).toList()) {
-      DefaultAcl.Scope scope = entry.scope();
-      database =
-          database.withDefaultAcl(
-              scope,
-              scope.ownerId() == roleId
-                  ? scope.createInitialAcl()
-                  : entry.acl().removeGrantee(roleId));
+    Set<Long> roleIds = new HashSet<>();
+    Map<Long, Set<Long>> roleIdsByObject = new LinkedHashMap<>();
+    Map<DefaultAcl.Scope, Acl> defaultAcls = new LinkedHashMap<>();
+    for (ObjectEdit.RevokeAll revoke : revocations) {
+      roleIds.add(revoke.roleId());
+      for (long objectId : revoke.objectIds()) {
+        roleIdsByObject.computeIfAbsent(objectId, _ -> new HashSet<>()).add(revoke.roleId());
+      }
+      database
+          .findDefaultAcls(IndexKey.Kind.ROLE.createKey(revoke.roleId()))
+          .forEach(entry -> defaultAcls.put(entry.scope(), entry.acl()));
     }
+    revocations.clear();
+    roleIdsByObject.forEach(
+        (objectId, granteeIds) ->
+            findObject(objectId)
+                .ifPresent(object -> cost.runRemoval(() -> revokeGrants(object, granteeIds))));
+    defaultAcls.forEach(
+        (scope, acl) ->
+            database =
+                database.withDefaultAcl(
+                    scope,
+                    roleIds.contains(scope.ownerId())
+                        ? scope.createInitialAcl()
+                        : acl.removeGrantees(roleIds)));
+  }
+
+  private void revokeGrants(CatalogObject object, Set<Long> granteeIds) {
+    long ownerId = object.properties().ownerId();
+    Acl remaining =
+        object.getAcl().removeGrantees(granteeIds, ownerId).removeAbandonedGrants(ownerId);
+    editProperties(object, old -> old.withAcl(remaining));
   }
 
   private void grantRole(User role, User member, boolean adminOption) {
     RoleRights rights = RoleRights.of(this, role.id());
-    cost.countSearch(role.name(), rights.listMemberRoles().size());
+    cost.countSearch(member, rights.listMemberRoles().size());
     if (rights.isMemberOf(member.id())) {
       throw new TrivetException(
           SqlState.INVALID_GRANT_OPERATION,

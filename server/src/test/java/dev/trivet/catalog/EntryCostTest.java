@@ -120,6 +120,47 @@ class EntryCostTest {
         List.of(new Change.EditObjects(List.of(new ObjectEdit.CountRevocation()))));
   }
 
+  /** Bug 3260. Each of 60 roles gets and loses all privileges on each of 300 tables. */
+  @Test
+  void grantsAndRevocationsOfManyRolesOnManyTablesAreAdmitted() {
+    List<Long> tableIds = LongStream.rangeClosed(1, 300).boxed().toList();
+    List<Change> creations =
+        new ArrayList<>(List.of(new Change.PutUser(User.createAdministrator("admin", ""), false)));
+    ObjectProperties properties = ObjectProperties.of(ObjectIds.PUBLIC_SCHEMA, OWNER_ID);
+    tableIds.forEach(
+        id -> creations.add(new Change.CreateTable(id, "table_" + id, LAYOUT, properties)));
+    List<ObjectEdit> grants = new ArrayList<>();
+    List<ObjectEdit> revokes = new ArrayList<>();
+    List<ObjectEdit> revokeAlls = new ArrayList<>();
+    for (long roleId = 1001; roleId <= 1060; roleId++) {
+      creations.add(new Change.PutUser(User.createRole("role_" + roleId, roleId), false));
+      List<Acl.Grant> all =
+          Acl.EMPTY
+              .addPrivileges(roleId, OWNER_ID, ObjectKind.TABLE.getGrantablePrivileges())
+              .grants();
+      tableIds.forEach(
+          id -> grants.add(new ObjectEdit.EditAcl(id, new AclEdit(all, false, false))));
+      tableIds.forEach(
+          id -> revokes.add(new ObjectEdit.EditAcl(id, new AclEdit(all, true, false))));
+      revokeAlls.add(new ObjectEdit.RevokeAll(roleId, tableIds));
+    }
+    CatalogState empty = CatalogState.EMPTY.applyEntry(CatalogHistory.MIN_ID_OFFSET, 1, creations);
+    CatalogState granted = applyChange(empty, new Change.EditObjects(grants));
+
+    empty.checkEntryCost(List.of(new Change.EditObjects(grants)));
+    granted.checkEntryCost(List.of(new Change.EditObjects(revokes)));
+    granted.checkEntryCost(List.of(new Change.EditObjects(revokeAlls)));
+
+    assertThat(applyChange(granted, new Change.EditObjects(revokeAlls)).tables().values())
+        .allMatch(table -> table.getAcl().equals(Acl.createInitial(ObjectKind.TABLE, OWNER_ID)));
+    assertThat(
+            measureAllocatedBytes(() -> applyChange(granted, new Change.EditObjects(revokeAlls))))
+        .isLessThan(
+            5
+                * measureAllocatedBytes(
+                    () -> applyChange(granted, new Change.EditObjects(revokeAlls.subList(0, 1)))));
+  }
+
   @Test
   void droppedSchemasLeaveNoEstimatedBytes() {
     CatalogState state =
