@@ -46,6 +46,7 @@ public final class TokenBucket {
   private final RequestQueue<Entry> queue = new RequestQueue<>();
   private long bytesPerSecond;
   private boolean enabled = true;
+  private boolean isClosed;
   private long busyUntilNanos;
   private @Nullable Entry inService;
   private Usage usage = Usage.NONE;
@@ -105,12 +106,24 @@ public final class TokenBucket {
     onCompletion.run();
   }
 
+  /**
+   * Completes all queued requests on this thread, and later ones without delay. A pending timer
+   * would otherwise keep their callbacks reachable until the end of their service time.
+   */
+  public void close() {
+    synchronized (this) {
+      isClosed = true;
+      busyUntilNanos = clock.getNanoTime() - BURST_NANOS;
+    }
+    completeRequests();
+  }
+
   private boolean isStalled() {
-    return usage.bytes() > maxTotalBytes;
+    return !isClosed && usage.bytes() > maxTotalBytes;
   }
 
   private boolean isThrottled() {
-    return enabled && bytesPerSecond != UNLIMITED;
+    return enabled && !isClosed && bytesPerSecond != UNLIMITED;
   }
 
   /** Starts the first quantum of {@code request}, returns it, and queues the remainder. */

@@ -132,6 +132,12 @@ public final class Link {
     }
   }
 
+  /** Completes the queued frames of both directions, and ends the throttle. */
+  void close() {
+    sendBucket.close();
+    receiveBucket.close();
+  }
+
   Clock getClock() {
     return clock;
   }

@@ -333,6 +333,8 @@ public final class Transport implements AutoCloseable {
   @Override
   public void close() {
     network.close();
+    // After the sessions have failed, so that no queued frame is sent.
+    link.close();
   }
 
   public int countConnections() {
