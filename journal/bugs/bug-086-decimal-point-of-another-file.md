@@ -7,16 +7,17 @@ was loaded as a fraction.
 
 **Cause.** `DecimalPointGuard` had one flag for the whole load, but files may have different locales.
 
-**Fix.** Evidence counts only in its own column of its own file. At first another column of the file still counted, so `19.99,1.234` loaded.
-But a spreadsheet formats each column by itself, and that file is ambiguous. It is now refused with the column, the value and the option that decides.
-Only partition values are evidence for each other, because one writer has named the directories.
+**Fix.** Evidence counts only in its own file, whether it is from another column or, as `0.5` beside another file's `950` and `1.234`, from
+the same one. Only partition values are evidence for each other, because one writer has named the directories.
 
-**Test.** `ValueEvidenceTest.decimalPointInAnotherColumnIsNoEvidence` and `decimalPointInTheSameColumnCountsOnlyInItsOwnFile`.
-One case of `AmbiguousTextTest` had expected that file to load, and now expects the refusal.
+**Test.** `ValueEvidenceTest.decimalPointInAnotherColumnCountsOnlyInItsOwnFile` and `decimalPointInTheSameColumnCountsOnlyInItsOwnFile`.
 
-**Cost.** None in speed. A column whose every value looks like `1.234` needs `--decimal-separator`, unless it is declared with a scale of 3.
+**Cost.** None in speed. A few more loads of several files need `--decimal-separator`.
 
-**What remains (open).** One column with `19.99` and `1.234` is read as fractions, although a writer with two notations may have meant 1234.
-If the load shows that points group digits, as with `1.234.567`, it is refused (`refusesAColumnWithGroupingPointsAndFractions`). Otherwise the column is, byte for byte,
-what every program writes for floating-point numbers, and `1.234` is their only notation in PostgreSQL. To refuse it would end the loading of nearly
-all such columns without an option, so no fix is left. `ValueEvidenceTest.loadsGroupedIntegerBesideADecimalPoint` is an expected failure.
+**What remains (open).** One file with `19.99,1.234` is, byte for byte, the usual file of a price and a weight. Only a writer that uses the point
+for both purposes means 1234, and no rule can refuse that file and load the other.
+`ValueEvidenceTest.loadsGroupedIntegerBesideADecimalPoint` is an expected failure.
+
+**An attempt that was undone.** ce699956 let no other column count. An independent tester (a model) found that it refused ordinary files which ded4da57
+loads, such as the coordinates `51.507,-0.128`, and `3.459,41.20` even into `numeric(10,4)`. One column with both notations was still misread.
+A program's separators belong to its locale, not to a column, so those files are not ambiguous, and the refusal was worse than the bug.

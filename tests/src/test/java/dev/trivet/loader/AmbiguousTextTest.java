@@ -58,7 +58,6 @@ class AmbiguousTextTest extends LoadTestBase {
                             => --create         => Ann,N/A~Bob,5~Eve,7         => --header-line 1
                             => --create         => Ann,true,$5~Bob,false,$20   => --header-line 1
                             => --create         => a,b~Vik,1.234~Voss,15.875   => --decimal-separator
-                            => --create         => a,b~1.234,19.99             => --decimal-separator
           a int, b float8   => --threads=1      => a,b~2024,1.234              => --decimal-separator
           a numeric         => --threads=1      => a~1.234~950.000             => --decimal-separator
           """)
@@ -83,7 +82,7 @@ class AmbiguousTextTest extends LoadTestBase {
           par1 int, b int   => --threads=1      => PAR1,b~1,2                 => 1|2
           a numeric         => --threads=1      => a~1.234~950~0.5            => 0.5~1.234~950
           a numeric(9,3)    => --threads=1      => a~1.234~950.000            => 1.234~950.000
-                            => --create         => a,b~0.234,19.99            => 0.234|19.99
+                            => --create         => a,b~1.234,19.99            => 1.234|19.99
                             => --create         => name,mail~Ann,a@b.no       => Ann|a@b.no
                             => --create         => name,open~Ann,true         => Ann|t
                             => --create         => name,day~Ann,31 Jan 2024   => Ann|2024-01-31

@@ -20,14 +20,12 @@ class ValueEvidenceTest extends LoadTestBase {
   }
 
   @Test
-  void decimalPointInAnotherColumnIsNoEvidence() throws IOException, SQLException {
+  void decimalPointInAnotherColumnCountsOnlyInItsOwnFile() throws IOException, SQLException {
     client.execute("CREATE TABLE offers (price numeric, quantity numeric)");
     Path english = writeFile("english.csv", "price,quantity\n19.99,2.125\n");
     Path german = writeFile("german.csv", "price,quantity\n20,1.234\n");
-    assertThat(failLoad("offers", english, german)).contains("column \"quantity\"", "is ambiguous");
-    assertThat(failLoad("offers", english))
-        .contains("column \"quantity\": the number 2.125 is ambiguous", "--decimal-separator");
-    loadFiles("--decimal-separator", ".", "offers", english);
+    assertThat(failLoad("offers", english, german)).contains("the number 1.234 is ambiguous");
+    loadFiles("offers", english);
     client.assertRows("TABLE offers", "19.99|2.125");
   }
 
@@ -52,19 +50,12 @@ class ValueEvidenceTest extends LoadTestBase {
     client.assertRows("SELECT sum(rate) FROM rates", "1.734");
   }
 
-  @Test
-  void refusesAColumnWithGroupingPointsAndFractions() throws IOException, SQLException {
-    client.execute("CREATE TABLE amounts (amount numeric)");
-    assertThat(failLoad("amounts", writeFile("a.csv", "amount\n19.99\n1.234\n1.234.567\n")))
-        .contains("1.234 is ambiguous", "1.234.567");
-  }
-
-  /** The column equals any of fractions with a varying scale, which must load. */
+  /** The file equals that of a price and a weight of 1.234, which must load. */
   @Test
   void loadsGroupedIntegerBesideADecimalPoint() throws IOException, SQLException {
-    client.execute("CREATE TABLE mixed_points (quantity numeric)");
-    loadFiles("mixed_points", writeFile("mixed.csv", "quantity\n19.99\n1.234\n"));
+    client.execute("CREATE TABLE mixed_points (price numeric, quantity numeric)");
+    loadFiles("mixed_points", writeFile("mixed.csv", "price,quantity\n19.99,1.234\n"));
     ExpectedFailure.assertBugShows(
-        86, "19.99", () -> client.assertRows("SELECT max(quantity) FROM mixed_points", "1234"));
+        86, "19.99\\|1.234", () -> client.assertRows("TABLE mixed_points", "19.99|1234"));
   }
 }

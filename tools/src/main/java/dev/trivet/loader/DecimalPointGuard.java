@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,14 +15,16 @@ final class DecimalPointGuard {
   private volatile @Nullable String assumedFraction;
   private volatile @Nullable String commaNumber;
 
-  /** By column name, and then by {@link FieldParsers#fileKey}. */
-  private final Map<String, Map<Object, GroupingEvidence>> evidenceByColumn =
+  /**
+   * By column name, and then by {@link FieldParsers#fileHasDecimalPoint}, which identifies a file.
+   */
+  private final Map<String, Map<AtomicBoolean, GroupingEvidence>> evidenceByColumn =
       new ConcurrentHashMap<>();
 
-  GroupingEvidence getEvidence(String columnName, Object fileKey) {
+  GroupingEvidence getEvidence(String columnName, AtomicBoolean fileHasDecimalPoint) {
     return evidenceByColumn
         .computeIfAbsent(columnName, _ -> new ConcurrentHashMap<>())
-        .computeIfAbsent(fileKey, _ -> new GroupingEvidence());
+        .computeIfAbsent(fileHasDecimalPoint, GroupingEvidence::new);
   }
 
   /** Throws if the points of a column may group digits. All values must have been recorded. */

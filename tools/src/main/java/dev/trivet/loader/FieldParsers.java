@@ -11,6 +11,7 @@ import dev.trivet.copy.TextRecord;
 import dev.trivet.expression.text.TextFormat;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.time.ZoneOffset;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
 /**
@@ -19,37 +20,42 @@ import java.util.function.UnaryOperator;
  *
  * @param inferredTypes whether the loader may have chosen the types, in this load or an earlier one
  * @param commaLocale whether the file's dialect suggests that a point may group digits
- * @param fileKey identifies the file in {@code guard}
+ * @param fileHasDecimalPoint whether the file has a point that cannot group digits, as in 19.99
  */
 record FieldParsers(
     FileOptions options,
     boolean inferredTypes,
     boolean commaLocale,
     DecimalPointGuard guard,
-    Object fileKey) {
+    AtomicBoolean fileHasDecimalPoint) {
   static FieldParsers forLoad(LoadRequest request) {
     return new FieldParsers(
-        request.options(), request.createTable(), false, new DecimalPointGuard(), new Object());
+        request.options(),
+        request.createTable(),
+        false,
+        new DecimalPointGuard(),
+        new AtomicBoolean());
   }
 
   FieldParsers forFile() {
-    return new FieldParsers(options, inferredTypes, commaLocale, guard, new Object());
+    return new FieldParsers(options, inferredTypes, commaLocale, guard, new AtomicBoolean());
   }
 
   /** Semicolons separate the fields in locales whose numbers have decimal commas. */
   FieldParsers forDelimiter(char delimiter) {
-    return new FieldParsers(options, inferredTypes, delimiter == ';', guard, fileKey);
+    return new FieldParsers(options, inferredTypes, delimiter == ';', guard, fileHasDecimalPoint);
   }
 
   /** Has its own guard, which nothing checks, because an export never groups digits. */
   FieldParsers forExport() {
-    return new FieldParsers(options, inferredTypes, false, new DecimalPointGuard(), new Object());
+    return new FieldParsers(
+        options, inferredTypes, false, new DecimalPointGuard(), new AtomicBoolean());
   }
 
   /** Has its own guard, because a column that is tried as a number may turn out to be text. */
   FieldParsers forInference() {
     return new FieldParsers(
-        options.withoutRounding(), true, commaLocale, new DecimalPointGuard(), new Object());
+        options.withoutRounding(), true, commaLocale, new DecimalPointGuard(), new AtomicBoolean());
   }
 
   FieldParser create(ColumnLayout column) {

@@ -3,20 +3,26 @@ package dev.trivet.loader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collection;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a column of one file that may hold integers with grouped digits, such as 950 and 1.234.
  * Fractions of a varying scale nearly always have a value such as 0.125 or 1.5. Those of a fixed
- * scale have no 950, and need a declared scale. No other column or file is evidence for a fraction,
- * because each may have its own format. All threads share one instance.
+ * scale have no 950, and need evidence from another column. No other file is evidence for a
+ * fraction, because two files may have two locales. All threads share one instance.
  */
 final class GroupingEvidence {
+  private final AtomicBoolean fileHasDecimalPoint;
   private volatile @Nullable String assumedFraction;
   private volatile @Nullable String shortInteger;
   private volatile boolean hasUngroupedNumber;
   private volatile boolean hasDeclaredScale;
   private volatile boolean isPartitionValue;
+
+  GroupingEvidence(AtomicBoolean fileHasDecimalPoint) {
+    this.fileHasDecimalPoint = fileHasDecimalPoint;
+  }
 
   void recordAssumedFraction(byte[] data, int start, int end) {
     if (assumedFraction == null) {
@@ -64,7 +70,7 @@ final class GroupingEvidence {
   }
 
   private void checkFraction(String columnName, @Nullable String integer) {
-    boolean isFixedScale = integer == null && hasDeclaredScale;
+    boolean isFixedScale = integer == null && (fileHasDecimalPoint.get() || hasDeclaredScale);
     if (assumedFraction != null && !hasUngroupedNumber && !isFixedScale) {
       throw new AmbiguousValueException(
           "column \"%s\": the number %s is ambiguous%s, because every point may group digits: use --decimal-separator . or --decimal-separator ,"

@@ -4,6 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class NumberNormalizer {
   private final boolean commaLocale;
   private final DecimalPointGuard guard;
   private final GroupingEvidence evidence;
+  private final AtomicBoolean fileHasDecimalPoint;
   private final boolean integer;
   private final boolean inferredType;
   private final int maxScale;
@@ -42,7 +44,8 @@ final class NumberNormalizer {
     decimalSeparator = parsers.options().decimalSeparator();
     commaLocale = parsers.commaLocale();
     guard = parsers.guard();
-    evidence = guard.getEvidence(column.name(), parsers.fileKey());
+    evidence = guard.getEvidence(column.name(), parsers.fileHasDecimalPoint());
+    fileHasDecimalPoint = parsers.fileHasDecimalPoint();
     integer = type.isInteger();
     boolean exact = !parsers.options().allowRounding();
     inferredType = exact && parsers.inferredTypes();
@@ -93,7 +96,7 @@ final class NumberNormalizer {
       guard.recordAssumedFraction(data, start, end);
       evidence.recordAssumedFraction(data, start, end);
     } else if (!pointMayGroup) {
-      evidence.recordUngroupedNumber();
+      recordDecimalPoint();
     }
     return !(pointMayGroup && commaLocale);
   }
@@ -114,7 +117,7 @@ final class NumberNormalizer {
     if (!hasPointReading) {
       guard.recordDecimalComma(text);
     } else if (!hasCommaReading) {
-      evidence.recordUngroupedNumber();
+      recordDecimalPoint();
     }
     String plain = removeGrouping(text, hasPointReading ? '.' : ',');
     if (isFinite(plain) && !isExact(plain)) {
@@ -134,6 +137,14 @@ final class NumberNormalizer {
 
   static boolean isFinite(String plain) {
     return FINITE_NUMBER.matcher(plain).matches();
+  }
+
+  /** Records a point that cannot group digits, as in 19.99. */
+  private void recordDecimalPoint() {
+    if (!fileHasDecimalPoint.get()) {
+      fileHasDecimalPoint.set(true);
+    }
+    evidence.recordUngroupedNumber();
   }
 
   private boolean fitsScale(byte[] data, int point, int end) {

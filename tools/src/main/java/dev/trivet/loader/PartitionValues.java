@@ -146,7 +146,10 @@ record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
   private Constant parseValue(ColumnLayout column) {
     String text = getText(ColumnMatcher.normalizeName(column.name()));
     FieldParser parser = parsers.create(column);
-    parsers.guard().getEvidence(column.name(), parsers.fileKey()).recordPartitionValue();
+    parsers
+        .guard()
+        .getEvidence(column.name(), parsers.fileHasDecimalPoint())
+        .recordPartitionValue();
     byte[] data = text == null ? new byte[0] : text.getBytes(UTF_8);
     if (text == null || parser.isNull(data, 0, data.length)) {
       if (column.notNull()) {
