@@ -6,6 +6,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
 import dev.trivet.storage.table.StorageMessages.ConfirmLoad;
@@ -107,6 +108,19 @@ class RewriteSpaceTest extends LoadFixture {
     assertThat(selectWarnings()).hasSize(1);
   }
 
+  /** The rewrite fits at the DELETE, but waits for the retention, and no longer fits by then. */
+  @Test
+  void delayedRewriteFreesDeletedRows() throws SQLException {
+    limitSpace(0.35, 1.1);
+    client.execute("DELETE FROM large WHERE id % 5 < 2");
+    limitFreeBytes(largeLoad.storedBytes() / 2);
+
+    client.execute("ALTER SYSTEM SET trivet.retention = 0");
+    waitForRounds();
+
+    ExpectedFailure.assertBugShows(3241, "false", () -> assertThat(hasOriginalLoad()).isFalse());
+  }
+
   /**
    * Adds a table that is too large to be split, and limits each disk so that {@code freeFraction}
    * of it is free and a copy of {@code large} takes {@code loadFraction} of that free space.
@@ -116,10 +130,18 @@ class RewriteSpaceTest extends LoadFixture {
     double usedBytes = freeBytes / freeFraction - freeBytes;
     double fillerRatio = usedBytes / largeLoad.storedBytes() - 1;
     client.execute(CREATE_TABLE.formatted("filler", (int) (fillerRatio * LARGE_ROW_COUNT)));
+    limitFreeBytes((long) freeBytes);
+  }
+
+  private void limitFreeBytes(long freeBytes) {
     for (String workerId : cluster.getWorkerIds()) {
       Disk disk = getDisk(workerId);
-      disk.setCapacityBytes(sumFileBytes(disk) + (long) freeBytes);
+      disk.setCapacityBytes(sumFileBytes(disk) + freeBytes);
     }
+    waitForRounds();
+  }
+
+  private void waitForRounds() {
     AtomicInteger roundCount = new AtomicInteger();
     cluster
         .getNode("worker-1")

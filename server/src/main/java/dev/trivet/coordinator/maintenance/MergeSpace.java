@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Retention;
 import dev.trivet.storage.table.HiddenColumn;
@@ -72,7 +73,13 @@ final class MergeSpace {
       String cause = "";
       if (needed.getValue() <= maxBytes) {
         maxBytes =
-            freeBytes - computeReservedBytes(inventory, retainedIds, freedIds, retainsSource);
+            freeBytes
+                - computeReservedBytes(
+                    inventory,
+                    retainedIds,
+                    freedIds,
+                    retainsSource
+                        && !hasLastingShortage(snapshot.getState(), needed.getKey(), inventory));
         cause = " until retained data expires (see system.retention and trivet.retention)";
       }
       if (needed.getValue() > maxBytes) {
@@ -89,21 +96,37 @@ final class MergeSpace {
    * Returns the free space that a merge must leave on a worker so that it causes no release.
    *
    * @param freedIds the sources whose files are deleted after the commit
-   * @param retainsSource whether another source stays, so that the used space grows until it
-   *     expires
+   * @param reservesSource whether to allow for another source that stays until it expires
    */
   private static long computeReservedBytes(
-      Inventory inventory, Set<Long> retainedIds, Set<Long> freedIds, boolean retainsSource) {
+      Inventory inventory, Set<Long> retainedIds, Set<Long> freedIds, boolean reservesSource) {
     TableSpace space = inventory.space();
     double temporaryBytes = MoveSpace.MIN_FREE_FRACTION_WITHOUT_RELEASE * space.capacityBytes();
-    // A worker below the limit needs the rewrite, because only that lets it free deleted rows.
-    if (retainsSource && space.computeShortageBytes(ReleasePlan.MIN_FREE_FRACTION) <= 0) {
+    if (reservesSource) {
       double lastingBytes =
           MIN_FREE_FRACTION_WITH_RETAINED_SOURCE * space.capacityBytes()
               - sumStoredBytes(inventory, freedIds);
       return (long) Math.max(temporaryBytes, lastingBytes);
     }
     return sumStoredBytes(inventory, retainedIds) > 0 ? (long) temporaryBytes : 0;
+  }
+
+  /** Such a worker needs a rewrite at once, because only that lets it free deleted rows. */
+  private static boolean hasLastingShortage(
+      CatalogState state, String nodeId, Inventory inventory) {
+    Map<Long, StoredLoad> storedLoads = state.getStoredLoads();
+    TableSpace space = inventory.space();
+    long temporaryBytes =
+        inventory.loads().stream()
+            .filter(load -> !storedLoads.containsKey(load.loadId()))
+            .mapToLong(LoadInventory::storedBytes)
+            .sum();
+    return space.hasAllDisks()
+        && space.computeShortageBytes(ReleasePlan.MIN_FREE_FRACTION)
+            > temporaryBytes
+                + space.damagedBytes()
+                + space.rewriteBytes()
+                + ReleasePlan.sumSubstituteBytes(state, nodeId, inventory);
   }
 
   private static long sumStoredBytes(Inventory inventory, Set<Long> loadIds) {

@@ -206,7 +206,8 @@ final class ReleasePlan {
         (long) ((MIN_FREE_FRACTION - MIN_FREE_FRACTION_WITH_SUBSTITUTES) * space.capacityBytes());
     long temporaryBytes =
         Math.min(
-            sumSubstituteBytes(nodeId, inventory) + sumReplacedBytes(inventory), maxTemporaryBytes);
+            sumSubstituteBytes(state, nodeId, inventory) + sumReplacedBytes(inventory),
+            maxTemporaryBytes);
     Map<Long, Long> mergeBytes = selectStoredBytes(inventory, this::isRunningMerge);
     long bytesAfterAbort =
         (long) (sumValues(unusedBytes) + temporaryBytes + sumValues(mergeBytes) - missingBytes);
@@ -250,7 +251,7 @@ final class ReleasePlan {
   }
 
   /** Returns the size of the worker's sections whose buckets have their homes on other workers. */
-  private long sumSubstituteBytes(String nodeId, Inventory inventory) {
+  static long sumSubstituteBytes(CatalogState state, String nodeId, Inventory inventory) {
     Map<Long, StoredLoad> storedLoads = state.getStoredLoads();
     long substituteBytes = 0;
     for (LoadInventory load : inventory.loads()) {

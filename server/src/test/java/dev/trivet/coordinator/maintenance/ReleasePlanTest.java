@@ -28,6 +28,7 @@ import dev.trivet.storage.table.TableSpace;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -235,6 +236,36 @@ class ReleasePlanTest {
     lastLoadId = CatalogHistory.MIN_ID_OFFSET;
     dropTableOf(OTHER_OWNER_ID, 10, 1);
     assertThat(tryReserveMerge(MergeSpace.REQUIRED_FRACTION, List.of())).isTrue();
+  }
+
+  /** The worker has 19% free, and a load that the catalog has replaced takes 5% of it. */
+  @Test
+  void temporaryShortageAdmitsNoRewriteWhoseSourceStays() {
+    commitChanges(createLoad(1));
+    long sourceId = lastLoadId;
+    commitChanges(new Change.DeleteRows(1, createStoredLoad(), MAP, Map.of(sourceId, 1L)));
+    StoredLoad stored = state.getLiveLoads().get(sourceId);
+    long bytes = 100 << 20;
+    StoredLoad source =
+        new StoredLoad(sourceId, 10, stored.buckets(), MAP.id(), bytes)
+            .withDeletions(stored.deletions());
+    TableSpace space = new TableSpace(19 * bytes, 100 * bytes, 0, true);
+    LoadInventory replaced =
+        new LoadInventory(
+            ++lastLoadId, stored.buckets(), stored.buckets(), false, false, 5 * bytes, List.of());
+    Predicate<List<LoadInventory>> admitsRewrite =
+        loads ->
+            new MergeSpace(
+                    Map.of(
+                        "a",
+                        new Inventory(
+                            loads, List.of(), state.history(), 19 * bytes, space, 0, Set.of())))
+                .tryReserve(
+                    new CatalogSnapshot(state, () -> {}),
+                    List.of(source),
+                    MergeSpace.REQUIRED_FRACTION);
+
+    assertThat(admitsRewrite).accepts(List.of()).rejects(List.of(replaced));
   }
 
   private boolean tryReserveMerge(double fraction) {
