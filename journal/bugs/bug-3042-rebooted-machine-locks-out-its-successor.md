@@ -16,5 +16,6 @@ found it at the configured address. Until then it only displaces the other proce
 
 **Cost.** One more connection at each restart of a coordinator. A process on a moved or restored directory replaces its predecessor permanently only once its own lookup is current.
 
-**Limit.** If the lookups of the old machine and of another node both return the old address, they cannot tell the boot from a return to that machine.
+**Still open.** If the lookups of the old machine and of another node both return the old address, they cannot tell the boot from a return to that machine.
 The successor then needs a restart. So it does if the old machine boots with an empty directory, and one lookup is out of date.
+`outdatedLookupOfAnEmptiedMachineDoesNotEndTheSuccessor` is the expected failure.

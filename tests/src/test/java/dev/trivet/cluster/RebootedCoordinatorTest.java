@@ -6,12 +6,14 @@ import dev.trivet.cluster.ReplacedCoordinatorTest.ProcessId;
 import dev.trivet.cluster.ReplacedCoordinatorTest.Processes;
 import dev.trivet.io.Futures;
 import dev.trivet.io.network.Transport;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeAddress;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.storage.file.RecordFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -41,13 +43,48 @@ class RebootedCoordinatorTest extends LoadFixture {
   /** Bug 3042. */
   @Test
   void outdatedLookupDoesNotEndTheSuccessor() {
+    assertThat(isReplacedAfterOutdatedLookup(getOldDirectory())).isFalse();
+
+    Transport peer = cluster.getNode(PEER_ID).getTransport();
+    peer.setAddress(COORDINATOR, successor.getAddress());
+    InProcessCluster.waitUntil(
+        "the successor is admitted again",
+        () ->
+            peer.getPeerIncarnation(COORDINATOR) == successor.getIncarnation()
+                && !successor.isRefused());
+    cluster.waitUntilReady();
+    createTable(COORDINATOR, "t");
+  }
+
+  @Test
+  void outdatedLookupOfAnEmptiedMachineDoesNotEndTheSuccessor() throws IOException {
+    boolean isReplaced =
+        isReplacedAfterOutdatedLookup(Files.createDirectory(directory.resolve("emptied-machine")));
+
+    ExpectedFailure.assertBugShows(3042, "false", () -> assertThat(isReplaced).isFalse());
+  }
+
+  /** Bug 3150. */
+  @Test
+  void callToTheOwnNodeIdStaysInTheProcess() {
+    try (Node duplicate = startDuplicate(getOldDirectory())) {
+      Transport transport = duplicate.getTransport();
+
+      assertThat(Futures.await(transport.call(COORDINATOR, new Ping()))).isTrue();
+
+      assertThat(transport.getPeerIncarnation(COORDINATOR)).isEqualTo(transport.getIncarnation());
+      assertThat(successor.getPeerIncarnation(COORDINATOR)).isEqualTo(successor.getIncarnation());
+    }
+  }
+
+  private boolean isReplacedAfterOutdatedLookup(Path dataDirectory) {
     ProcessId successorId = new ProcessId(COORDINATOR, successor.getIncarnation());
     Transport peer = cluster.getNode(PEER_ID).getTransport();
     InProcessCluster.waitUntil(
         "the successor is recorded", () -> readProcesses(PEER_ID).current().contains(successorId));
     // Until the duplicate's port is known, no process of its node id answers at this address.
     peer.setAddress(COORDINATOR, peer.getAddress());
-    try (Node duplicate = startDuplicate()) {
+    try (Node duplicate = startDuplicate(dataDirectory)) {
       AtomicInteger checkCount = new AtomicInteger();
       duplicate
           .getTransport()
@@ -63,39 +100,17 @@ class RebootedCoordinatorTest extends LoadFixture {
           "the peer has repeatedly found the duplicate at the address",
           () -> checkCount.get() >= 10 || readProcesses(PEER_ID).replaced().contains(successorId));
     }
-    assertThat(readProcesses(PEER_ID).replaced()).doesNotContain(successorId);
-
-    peer.setAddress(COORDINATOR, successor.getAddress());
-    InProcessCluster.waitUntil(
-        "the successor is admitted again",
-        () ->
-            peer.getPeerIncarnation(COORDINATOR) == successor.getIncarnation()
-                && !successor.isRefused());
-    cluster.waitUntilReady();
-    createTable(COORDINATOR, "t");
-  }
-
-  /** Bug 3150. */
-  @Test
-  void callToTheOwnNodeIdStaysInTheProcess() {
-    try (Node duplicate = startDuplicate()) {
-      Transport transport = duplicate.getTransport();
-
-      assertThat(Futures.await(transport.call(COORDINATOR, new Ping()))).isTrue();
-
-      assertThat(transport.getPeerIncarnation(COORDINATOR)).isEqualTo(transport.getIncarnation());
-      assertThat(successor.getPeerIncarnation(COORDINATOR)).isEqualTo(successor.getIncarnation());
-    }
+    return readProcesses(PEER_ID).replaced().contains(successorId);
   }
 
   /** Starts only the transport and the fence. Another port stands for the old machine. */
-  private Node startDuplicate() {
+  private Node startDuplicate(Path dataDirectory) {
     NodeConfig config = cluster.getConfig(COORDINATOR);
     return Node.assemble(
         new NodeConfig(
             new NodeAddress(COORDINATOR, NodeConfig.LOOPBACK, 0),
             config.listenHost(),
-            List.of(getOldDirectory()),
+            List.of(dataDirectory),
             config.secretFile(),
             config.coordinators(),
             config.memoryBytes(),

@@ -93,6 +93,9 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE TABLE stock (id int, amount int); CREATE VIEW joined AS SELECT id FROM orders NATURAL JOIN stock; COMMIT; BEGIN; ALTER TABLE orders RENAME price TO total | ALTER TABLE stock RENAME amount TO total | SELECT 1
           CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price, ADD tax int | INSERT INTO copy TABLE orders
           CREATE TABLE copy AS SELECT * FROM orders WHERE false | ALTER TABLE orders DROP price, ADD tax int | INSERT INTO copy TABLE orders
+          CREATE VIEW whole AS TABLE orders; COMMIT; BEGIN; CREATE VIEW outer_view AS TABLE whole | ALTER TABLE orders ADD tax int; CREATE OR REPLACE VIEW whole AS TABLE orders | SELECT 1
+          CREATE VIEW whole AS TABLE orders; COMMIT; BEGIN; CREATE OR REPLACE VIEW whole AS SELECT 1 AS id, 2 AS price | ALTER TABLE orders ADD tax int; CREATE OR REPLACE VIEW whole AS TABLE orders | SELECT 1
+          CREATE TABLE copy (LIKE orders) | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON orders TO @user | INSERT INTO copy TABLE orders
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           ALTER TABLE orders DROP price | ALTER SCHEMA @a RENAME TO @old | SELECT 1

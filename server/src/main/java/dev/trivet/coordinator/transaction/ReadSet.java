@@ -54,6 +54,9 @@ final class ReadSet {
   /** The tables that were read before a table was created, which may have their columns. */
   private final Set<Long> copiedTableIds = new HashSet<>();
 
+  /** The names that were read by then. */
+  private final Set<String> copiedNames = new HashSet<>();
+
   private boolean hasStatementCreatedTable;
   private boolean includesConcurrentRows;
   private CatalogState statementState = CatalogState.EMPTY;
@@ -63,6 +66,7 @@ final class ReadSet {
     if (hasStatementCreatedTable) {
       hasStatementCreatedTable = false;
       copiedTableIds.addAll(firstReadDefinitions.keySet());
+      copiedNames.addAll(firstReadRelations.keySet());
     }
   }
 
@@ -143,16 +147,20 @@ final class ReadSet {
               recordRelation(committed.getKey());
               resolvedNames.recordRead(committed, statementState);
               if (committed instanceof Table table) {
-                recordDefinition(table);
+                recordFirstRead(
+                    firstReadDefinitions,
+                    copiedTableIds,
+                    table.id(),
+                    Precondition.SameDefinition.of(table));
               }
             });
   }
 
   /** Rows with other columns than an earlier copy's would be stored in the wrong ones. */
-  private void recordDefinition(Table table) {
-    Precondition current = Precondition.SameDefinition.of(table);
-    Precondition first = firstReadDefinitions.computeIfAbsent(table.id(), _ -> current);
-    if (!first.equals(current) && copiedTableIds.contains(table.id())) {
+  private <K> void recordFirstRead(
+      Map<K, Precondition> firstReads, Set<K> copiedKeys, K key, Precondition current) {
+    Precondition first = firstReads.computeIfAbsent(key, _ -> current);
+    if (copiedKeys.contains(key) && !first.equals(current)) {
       preconditions.add(first);
     }
   }
@@ -169,7 +177,8 @@ final class ReadSet {
   }
 
   private void recordRelation(String name) {
-    firstReadRelations.putIfAbsent(name, Precondition.KnownRelation.of(statementState, name));
+    recordFirstRead(
+        firstReadRelations, copiedNames, name, Precondition.KnownRelation.of(statementState, name));
     findSchema(name)
         .ifPresent(
             schema ->
