@@ -163,6 +163,20 @@ class S3FaultTest extends ExportFixture {
     }
   }
 
+  /** Bug 3281. The HTTP client repeats a completion whose response is lost, and gets this error. */
+  @Test
+  void lostResponseToTheSuccessFileGivesNoDefiniteError() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    server.setInterceptor(
+        request ->
+            request.isCompletion()
+                && request.key().endsWith("_SUCCESS")
+                && server.completeUpload(request)
+                && request.sendError(404, "NoSuchUpload"));
+    getClient().assertError(createCall(location, "SELECT 1"), "08007");
+    assertComplete(location, "1|1");
+  }
+
   /** Bug 3125. A late worker finishes a file while it still sees the marker. */
   @Test
   void failedExportDiscardsOnlyItsOwnLateUpload() throws SQLException {

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -60,6 +59,7 @@ public final class ExportCommitter implements AutoCloseable {
   private final ExecutorService thread = PlatformThreads.createExecutor("export-commit", 1);
 
   private final AtomicReference<State> state = new AtomicReference<>(State.OPEN);
+  private volatile boolean isMarkerMissing;
 
   // Only the steps use these.
   private boolean hasMarker;
@@ -98,9 +98,7 @@ public final class ExportCommitter implements AutoCloseable {
       publishFiles(files);
     } catch (TrivetException error) {
       // The session translates a cancellation, and without the marker no file is known to remain.
-      if (!abortIfOpen()
-          && !Set.of(SqlState.QUERY_CANCELED, SqlState.UNDEFINED_FILE)
-              .contains(error.getSqlState())) {
+      if (!abortIfOpen() && error.getSqlState() != SqlState.QUERY_CANCELED && !isMarkerMissing) {
         throw createLateError(error);
       }
       throw error;
@@ -116,7 +114,7 @@ public final class ExportCommitter implements AutoCloseable {
     return new TrivetException(
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
         cause.getMessage()
-            + ", after the export had published its files: they remain, and are complete if _SUCCESS is there",
+            + ", after the export had begun to publish _SUCCESS: the export is complete if that file is there",
         cause);
   }
 
@@ -235,6 +233,7 @@ public final class ExportCommitter implements AutoCloseable {
 
   private void requireMarker() {
     if (!isMarkerStored()) {
+      isMarkerMissing = true;
       throw new TrivetException(
           SqlState.UNDEFINED_FILE,
           "%s was replaced, unmounted or emptied during the export: its marker %s is missing"
