@@ -58,7 +58,7 @@ None had a wrong result or 54001. One exceeded a timeout of 30 s, and raised its
 - A filter above an outer join could not reject a column that a failed key below had made unknown. `EarlyFilters` applies it to the inputs too.
 - Carried through its aggregate, the demand for a shared input became a constant predicate, and `unneeded_ctes.sql` failed. It is raised in place.
 
-**Remainder.** No error passes through a window's keys, a sort, `LIMIT`, grouping sets, a full join of non-repeatable inputs, a CTE with several uses or a volatile call. A cardinality
+**Remainder.** No error passes through a window's keys, a sort, `LIMIT`, grouping sets, a full join, a CTE with several uses or a volatile call. A cardinality
 violation is not a value, nor is the error of an operand that reads both inputs of an outer join or subquery. Only plans with one of these
 fall back to guarded subqueries, with the size limit of bug 72. If several right rows of an outer join fail, the message can be that of another one.
 A failed row is compared with the whole other input if an inequality or a second failing key also connects the two.

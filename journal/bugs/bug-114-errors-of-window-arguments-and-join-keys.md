@@ -27,9 +27,10 @@ subquery's filter above an aggregate or `DISTINCT` removes, since no error is ca
 
 **Later.** `JoinKeyGuards` was replaced by [errors as values](../errors-as-values.md), and the open cases are in `fallible_keys.sql`.
 
-**`FULL JOIN`.** Below a filter or join, the plan after an error now has the union of a `LEFT JOIN` and an anti join in its place, which both carry errors
-(`FullJoinSplitter`). That evaluates each input twice, so it needs repeatable inputs. The test is `UnneededErrorTest.keyOfAFullJoinRaisesNoErrorOnARowThatALaterJoinRemoves`.
-[Bug 945](bug-945-size-of-the-plan-after-an-error.md) has the comparison with PostgreSQL.
+**Open** for the operators that carry no error. `keyOfAFullJoinRaisesNoErrorOnARowThatALaterJoinRemoves` and
+`keyOfAWindowRaisesNoErrorOnARowThatALaterJoinRemoves` in `UnneededErrorTest` are the expected failures.
+Their results need no failing row; whether PostgreSQL raises the error depends on its plan, and was not checked.
 
-**Open** for the other operators that carry no error. `UnneededErrorTest.keyOfAWindowRaisesNoErrorOnARowThatALaterJoinRemoves` is the expected failure.
-Its result needs no failing row; whether PostgreSQL raises the error depends on its plan, and was not checked.
+**A failed attempt.** bf534ba9 replaced a `FULL JOIN` below a filter or join with the union of a `LEFT JOIN` and an anti join, which both carry errors.
+Its results agreed with PostgreSQL ([bug 945](bug-945-size-of-the-plan-after-an-error.md)), but valid chains of such joins became 100 times slower
+([bug 3280](bug-3280-split-full-joins-multiply.md)), so it was removed. A split only after the unsplit plan has failed too, with a bound on nested splits, was not tried.

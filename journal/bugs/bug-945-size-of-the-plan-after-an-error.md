@@ -12,7 +12,7 @@ and a busy host, scalar subqueries took 16 s at depth 8, and over 30 s at depth 
 **Fix.** `PlanContext.canCopyJoinInput` refuses copies once a quarter of the 5,000 operators is used, so later joins emit their undecided pairs themselves.
 60 such subqueries now raise their own error, after 26 s on an overloaded host.
 
-**Test.** `UnneededErrorTest.neededErrorOfManySubqueriesKeepsItsSqlState`. With this change and the `FULL JOIN` of bug 114, `FallibleJoinTest` had no wrong result in
+**Test.** `UnneededErrorTest.neededErrorOfManySubqueriesKeepsItsSqlState`. With this change and the split `FULL JOIN` of bug 114, which was later removed, `FallibleJoinTest` had no wrong result in
 500 statements each of seeds 1, 101, 103, 104 and 106. The casts that fail only in Trivet went from 41 to 35. Seeds 201 and 202, with half of the joins `FULL`, had none either.
 Seed 101 still exceeds that test's 2% of such casts, with 13; it had 16.
 

@@ -38,8 +38,25 @@ class UnneededErrorTest extends SqlClientTestBase {
         SELECT count(*) FROM (codes a FULL JOIN codes b ON a.code::int = b.id)
         JOIN codes n ON n.id = coalesce(a.id, b.id) WHERE n.code || n.id = 'none'
         """;
-    client.assertRows(query, "0");
+    assertBugShows(114, "invalid input syntax", () -> client.execute(query));
     client.assertError(query.replace("'none'", "'x2'"), "22P02");
+  }
+
+  /** Bug 3280. The first plan fails, because it casts in the scan. */
+  @Test
+  void planAfterAnErrorKeepsEachFullJoin() throws SQLException {
+    createCodes("full_join_chain");
+    String query =
+        """
+        WITH numbers AS NOT MATERIALIZED (SELECT a.code::int AS n FROM codes a JOIN codes b USING (id)
+          WHERE a.code || b.code = '11' AND a.code::int > 0)
+        SELECT count(*) FROM numbers a
+        FULL JOIN numbers b USING (n) FULL JOIN numbers c USING (n) FULL JOIN numbers d USING (n)
+        """;
+    client.assertRows(query, "1");
+    assertThat(client.selectRows("EXPLAIN ANALYZE " + query))
+        .filteredOn(line -> line.contains("(full) build"))
+        .hasSize(3);
   }
 
   @Test

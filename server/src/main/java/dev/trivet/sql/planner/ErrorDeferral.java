@@ -77,10 +77,6 @@ public final class ErrorDeferral {
   /** {@code isFiltered} says whether a filter or join above can still drop an uncertain row. */
   private Decorrelated deferNode(PlanNode node, boolean isFiltered) {
     TimeSlice.checkpoint();
-    FullJoinSplitter splitter = new FullJoinSplitter(context);
-    if (isFiltered && node instanceof PlanNode.Join join && splitter.canSplitJoin(join)) {
-      return deferNode(splitter.splitJoin(join), true);
-    }
     if (raisesErrorEarly(node, isFiltered)) {
       context.recordEarlyError();
     }
