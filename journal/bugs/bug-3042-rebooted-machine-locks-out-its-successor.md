@@ -9,13 +9,10 @@
 which replaced the successor permanently. The lookup was outdated although the name server was not: [bug 720](bug-720-redial-uses-stale-address.md) limited
 the JVM's cache in the command line's process, but a node has a JVM of its own, which kept results for 30 s.
 
-**Fix.** Nodes limit the cache to 1 s too. A name server can be out of date as well, so a process on a used directory names its predecessors only once its own lookup has
-found it at the configured address. Until then it only displaces the other process, which is reversible. A successor on an empty directory replaces as promptly as before.
+**Fix.** Nodes limit the cache to 1 s too.
 
-**Test.** `RebootedCoordinatorTest.outdatedLookupDoesNotEndTheSuccessor` and `NodeProcessTest.lookupIsCachedForOneSecond`.
+**Test.** `NodeProcessTest.lookupIsCachedForOneSecond`.
 
-**Cost.** One more connection at each restart of a coordinator. A process on a moved or restored directory replaces its predecessor permanently only once its own lookup is current.
-
-**Still open.** If the lookups of the old machine and of another node both return the old address, they cannot tell the boot from a return to that machine.
-The successor then needs a restart. So it does if the old machine boots with an empty directory, and one lookup is out of date.
-`outdatedLookupOfAnEmptiedMachineDoesNotEndTheSuccessor` is the expected failure.
+**Still open.** While a name server returns the old address, the boot looks like a return to that machine, and the successor then needs a restart.
+Making a process confirm the address by its own lookup was tried, and undone because it [lost commits](bug-3320-successor-names-no-predecessor.md).
+`RebootedCoordinatorTest.outdatedLookupOfAnEmptiedMachineDoesNotEndTheSuccessor` is the expected failure.

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +31,6 @@ import org.slf4j.LoggerFactory;
  *
  * <p>No clock orders the processes. The <em>predecessors</em> of one are those that the other
  * coordinators had seen when it first reached them.
- *
- * <p>A replaced machine that boots again runs a newer process, which an outdated lookup finds at
- * the configured address. So a process on a used directory names its predecessors only once its own
- * lookup has found it there too.
  */
 public final class CoordinatorFence implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorFence.class);
@@ -74,9 +69,6 @@ public final class CoordinatorFence implements AutoCloseable {
   /** This process's predecessors, by the coordinator that has named them. */
   private final Map<String, Set<ProcessId>> predecessorsByPeer = new ConcurrentHashMap<>();
 
-  /** This node's configured address, while that must be verified before it names predecessors. */
-  private volatile @Nullable NodeAddress unverifiedAddress;
-
   // Used only by the thread of checks.
   private Processes saved;
   private Set<ProcessId> announced = Set.of();
@@ -93,13 +85,6 @@ public final class CoordinatorFence implements AutoCloseable {
         .flatMap(disk -> RecordFiles.readRecord(disk, FILE_NAME, Processes.class).stream())
         .forEach(processes::addStored);
     saved = processes.getProcesses();
-    if (!otherCoordinatorIds.isEmpty() && saved.hasProcesses()) {
-      unverifiedAddress =
-          config.coordinators().stream()
-              .filter(address -> address.nodeId().equals(config.getNodeId()))
-              .findAny()
-              .orElse(null);
-    }
     contestedIds.addAll(otherCoordinatorIds);
     Duration interval = config.timing().heartbeatInterval();
     checks = new PeriodicTask("coordinator-fence", interval, this::synchronizeProcesses);
@@ -197,9 +182,6 @@ public final class CoordinatorFence implements AutoCloseable {
       older.removeIf(other -> other.incarnation() >= self.incarnation());
       return new Identity(self, older, true);
     }
-    if (unverifiedAddress != null) {
-      return new Identity(self, Set.of(), false);
-    }
     boolean isComplete = predecessorsByPeer.size() == otherCoordinatorIds.size();
     Set<ProcessId> predecessors = new HashSet<>();
     predecessorsByPeer.values().forEach(predecessors::addAll);
@@ -214,30 +196,12 @@ public final class CoordinatorFence implements AutoCloseable {
   }
 
   private void checkAddresses() {
-    verifyOwnAddress();
     for (String nodeId : List.copyOf(contestedIds)) {
       contestedIds.remove(nodeId);
       Set<ProcessId> displaced = processes.listDisplaced(nodeId);
       if (!displaced.isEmpty()) {
         checkAddress(nodeId, displaced);
       }
-    }
-  }
-
-  private void verifyOwnAddress() {
-    NodeAddress address = unverifiedAddress;
-    if (address == null) {
-      return;
-    }
-    try {
-      Identity identity =
-          transport.callAtAddress(
-              address.nodeId(), address.toSocketAddress(), new IdentifyProcess(Set.of()), timeout);
-      if (identity.process.incarnation() == transport.getIncarnation()) {
-        unverifiedAddress = null;
-      }
-    } catch (TrivetException e) {
-      LOG.debug("no process answers at this node's configured address: {}", e.getMessage());
     }
   }
 

@@ -26,10 +26,6 @@ final class CoordinatorProcesses {
     Processes {
       displaced = Objects.requireNonNullElse(displaced, Set.of());
     }
-
-    boolean hasProcesses() {
-      return !current.isEmpty() || !displaced.isEmpty() || !replaced.isEmpty();
-    }
   }
 
   private final Set<ProcessId> current = new HashSet<>();

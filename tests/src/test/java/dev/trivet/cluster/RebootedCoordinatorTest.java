@@ -1,6 +1,7 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.cluster.ReplacedCoordinatorTest.ProcessId;
 import dev.trivet.cluster.ReplacedCoordinatorTest.Processes;
@@ -17,7 +18,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,20 +40,10 @@ class RebootedCoordinatorTest extends LoadFixture {
     successor = cluster.getNode(COORDINATOR).getTransport();
   }
 
-  /** Bug 3042. */
+  /** Bug 3320. Its own lookup finds the other process, as with a copied hosts file. */
   @Test
-  void outdatedLookupDoesNotEndTheSuccessor() {
-    assertThat(isReplacedAfterOutdatedLookup(getOldDirectory())).isFalse();
-
-    Transport peer = cluster.getNode(PEER_ID).getTransport();
-    peer.setAddress(COORDINATOR, successor.getAddress());
-    InProcessCluster.waitUntil(
-        "the successor is admitted again",
-        () ->
-            peer.getPeerIncarnation(COORDINATOR) == successor.getIncarnation()
-                && !successor.isRefused());
-    cluster.waitUntilReady();
-    createTable(COORDINATOR, "t");
+  void processOnAMovedDiskReplacesItsPredecessor() {
+    assertThat(isReplacedAfterOutdatedLookup(getOldDirectory())).isTrue();
   }
 
   @Test
@@ -85,20 +75,15 @@ class RebootedCoordinatorTest extends LoadFixture {
     // Until the duplicate's port is known, no process of its node id answers at this address.
     peer.setAddress(COORDINATOR, peer.getAddress());
     try (Node duplicate = startDuplicate(dataDirectory)) {
-      AtomicInteger checkCount = new AtomicInteger();
-      duplicate
-          .getTransport()
-          .setRequestInterceptor(
-              request -> {
-                if (request.getClass().getSimpleName().equals("IdentifyProcess")) {
-                  checkCount.incrementAndGet();
-                }
-              });
       peer.setAddress(COORDINATOR, duplicate.getTransport().getAddress());
 
-      InProcessCluster.waitUntil(
-          "the peer has repeatedly found the duplicate at the address",
-          () -> checkCount.get() >= 10 || readProcesses(PEER_ID).replaced().contains(successorId));
+      // The test's assertion reports a timeout.
+      Throwable _ =
+          catchThrowable(
+              () ->
+                  InProcessCluster.waitUntil(
+                      "the successor is replaced",
+                      () -> readProcesses(PEER_ID).replaced().contains(successorId)));
     }
     return readProcesses(PEER_ID).replaced().contains(successorId);
   }
