@@ -33,6 +33,7 @@ class ClockSkewTest extends LoadFixture {
 
   private volatile ReadingShift readingShift = new ReadingShift(0, 0);
   private final Map<String, Duration> skews = new ConcurrentHashMap<>();
+  private final AtomicInteger guardReadCount = new AtomicInteger();
 
   @SuppressWarnings("ThreadLocalUsage") // Each test has its own cluster.
   private final ThreadLocal<Duration> threadSkew = ThreadLocal.withInitial(() -> Duration.ZERO);
@@ -172,10 +173,44 @@ class ClockSkewTest extends LoadFixture {
     executeSql(COORDINATOR, "INSERT INTO sales VALUES (1)");
   }
 
+  /** Bug 3302. */
+  @Test
+  void stepOfTheOtherClocksCountsFromItsOwnTime() throws SQLException {
+    startClusterWithTables(3);
+    CatalogClock clock = getCatalogClock(COORDINATOR);
+    clock.checkLocalClock();
+    skews.put(COORDINATOR, Duration.ofDays(100));
+    waitForGuardReads(8);
+    long startNanos = System.nanoTime();
+    waitForGuardReads(16);
+
+    cluster.getCoordinatorIds().forEach(nodeId -> skews.put(nodeId, Duration.ofDays(100)));
+    long tomorrowMicros = (System.currentTimeMillis() + Duration.ofDays(1).toMillis()) * 1000;
+    InProcessCluster.waitUntil(
+        "the median has stepped", () -> clock.getRetentionMicros() > tomorrowMicros);
+
+    assertThat(clock.getRetentionMicros(Duration.ofNanos(System.nanoTime() - startNanos)))
+        .isLessThan(tomorrowMicros);
+  }
+
+  /** A round of the first coordinator's guard reads its clock at most three times. */
+  private void waitForGuardReads(int readCount) {
+    int endCount = guardReadCount.get() + readCount;
+    InProcessCluster.waitUntil(
+        "the guard has read the clock", () -> guardReadCount.get() >= endCount);
+  }
+
+  private Duration getSkew(String nodeId) {
+    if (nodeId.equals(COORDINATOR) && Thread.currentThread().getName().contains("clock-guard")) {
+      guardReadCount.incrementAndGet();
+    }
+    return skews.getOrDefault(nodeId, threadSkew.get());
+  }
+
   private void startClusterWithTables(int coordinatorCount) throws SQLException {
     startCluster(InProcessOptions.ofWorkers(2).withCoordinatorCount(coordinatorCount));
     for (String nodeId : cluster.getCoordinatorIds()) {
-      cluster.setClock(nodeId, new SkewedClock(() -> skews.getOrDefault(nodeId, threadSkew.get())));
+      cluster.setClock(nodeId, new SkewedClock(() -> getSkew(nodeId)));
       cluster.killNode(nodeId);
     }
     cluster.getCoordinatorIds().forEach(cluster::startNode);

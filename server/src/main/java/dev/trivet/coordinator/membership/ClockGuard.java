@@ -218,7 +218,10 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
   private void refreshSamples() {
     // A pause between the two reads must not look like a step back.
     long monotonicMicros = getMonotonicMicros();
-    steps.addReading(clock.getEpochMicros(), monotonicMicros);
+    // The median can step long after this clock has.
+    long retentionMicros = getRetentionMicros();
+    steps.addReading(
+        retentionMicros == 0 ? clock.getEpochMicros() : retentionMicros, monotonicMicros);
     long skewMicros = computeSkewMicros(listValidSamples());
     if (skewMicros != 0 && !wasSkewed) {
       LOG.error(describeSkew(skewMicros));
