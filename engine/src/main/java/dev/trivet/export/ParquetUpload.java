@@ -32,7 +32,12 @@ final class ParquetUpload {
             .rowGroupBufferTargetBytes(rowGroupBytes)
             .compression(Compression.zstd().level(COMPRESSION_LEVEL))
             .build();
-    writer = ParquetFileWriter.create(output, schema, CONTEXT, config);
+    try {
+      writer = ParquetFileWriter.create(output, schema, CONTEXT, config);
+    } catch (IOException | RuntimeException e) {
+      upload.abortUpload();
+      throw e;
+    }
   }
 
   void writeRows(Consumer<ColumnBatch> rows) throws IOException {
