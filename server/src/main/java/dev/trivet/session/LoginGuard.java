@@ -52,7 +52,7 @@ public final class LoginGuard {
 
   /** Call it after reading {@code user} from a snapshot. It may have to ask other nodes. */
   void checkLease(User user) {
-    if (hasLease() || isExempt(user)) {
+    if (hasLease() || (user.superuser() && isExempt(user))) {
       return;
     }
     try {

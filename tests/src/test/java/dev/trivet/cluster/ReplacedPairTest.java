@@ -84,6 +84,23 @@ class ReplacedPairTest extends LoadFixture {
     }
   }
 
+  /** Bug 3261. */
+  @Test
+  void exemptionOfAScraperKeepsNoSessionWorking() throws Exception {
+    startCluster(OPTIONS);
+    executeSql(cluster, "CREATE USER scraper PASSWORD 'secret-password'");
+    LoginGuard.allowLogin(
+        cluster.getNode(COORDINATOR).getDisks().getFirst(), "scraper", Long.MAX_VALUE);
+    try (SqlClient client = SqlClient.connectAs(cluster, 0, "scraper", "secret-password")) {
+      copySurvivors();
+      try (InProcessCluster successors = startSuccessors(OPTIONS)) {
+        executeSql(successors, "DROP USER scraper");
+      }
+
+      client.assertError("TABLE pg_stat_activity", "57P03", "no lease");
+    }
+  }
+
   @Test
   void allowedSuperuserRegainsTheLeaseByRetiringWorkers() throws Exception {
     startCluster(InProcessOptions.ofWorkers(4).withCoordinatorCount(3));
