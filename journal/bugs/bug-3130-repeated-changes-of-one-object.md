@@ -22,8 +22,8 @@ The error of a full catalog advised dropping objects, which frees no label. It n
 **Replay.** 10,000 random entries of loads, deletions, moves, merges, truncations and column changes gave the same outcomes, loads, append logs and histories before and after the change.
 The sample and the frequent values can differ if an entry has three or more groups of loads for one table.
 
-**What remains.** One `DROP` takes time for all objects that it removes or changes, about 6 ms for 1,000 views; only the catalog's size bounds their number. A restore has no trial.
-A label of n tables copies its list n times.
+**Still open.** One `DROP` takes time for all objects that it removes or changes, about 6 ms for 1,000 views; only the catalog's size bounds their number. A restore has no trial.
+A label of n tables copies its list n times. Revocations are never refused, and those of one object take quadratic time; `RevocationCostTest` is the expected failure.
 
 **Test.** Four cases of `EntryCostTest`, and `CatalogLimitTest.commitThatWouldStallTheCatalogIsRefused`.
 
