@@ -175,6 +175,28 @@ A model-labelled review by a model that wrote none of these changes, of every te
 | `AuditDurabilityTest`, `DocumentedDifferenceTest`, `EmptiedWorkerTest`, `LabelChecksumTest`, `LoadCancelTest`, `MoveSpaceTest`, `WriteAvailabilityTest` | Expected failures became assertions, most with more cases. | Stricter |
 | The others | New cases, arguments or helper methods | As strict |
 
+## Tests that changed after 640be65c
+
+Model-labelled reviews by models that wrote none of these changes. They read the diffs, and did no mutation testing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ConcurrentDefinitionTest`, a `LIKE` case | It expected [bug 3020](bugs/bug-3020-write-reverts-concurrent-alteration.md). | As strict |
+| `MaterializedViewTest.transactionsConflictOrRepeatSafely` | It expected the conflict of bug 3024. | The first replacement would have missed a lost pin. The second is stricter. |
+| `ReleasePlanTest`, two cases | They expected the release of bug 2790. | As strict |
+| `crashesThatLoseStagedRowsFailTheLoad`, `rollingRestartDuringALoadAsksForARetry` | Renamed; the replicas now crash together. | As strict. Crashes in turn must now succeed. |
+| `S3FaultTest`, two late cancellations | 08007 and a complete export | As strict, for the changed contract of bug 2442 |
+| `HistoryFiguresTest`, `CompactionMemoryTest`, `WebQuorumTest`, `ReplacedPairTest` | They had asserted, or expected, a bug's symptom. | As strict, or stricter |
+| `ReplacedCoordinatorTest.originalIsAdmittedAgain…` | It waits for readiness before its last commit, after 6 of 19 runs failed at load averages over 200. | Looser in time: an incidental bound of 2 s is now 60 s. That commit takes about 1.1 s before and after the change. |
+| `RebootedCoordinatorTest` | [Bug 3320](bugs/bug-3320-successor-names-no-predecessor.md) reversed one expectation. | Looser: it no longer checks that a displaced successor is admitted again. |
+
+These two changes have had no second reader.
+
+| Test | Failure | Change |
+|---|---|---|
+| `StatementLimitTest.refusalsNameTheirLimit` | It expected the 54001 that the fix of bug 945 replaced with the query's own error. | It expects that error, and a larger statement must name the limit. No test now has the 54001 that quotes a first error. |
+| `MemoryPreemptionTest.joinDoesNotSpillBeside…`, the expected failure of bug 1284 | The bug did not show once. The first query's join was local, so it freed its table after about 0.4 s; a pause before the second join repeats that. | The first query's probe waits for rows of a blocked worker, so its table stays. |
+
 ## Earlier changes, reviewed again
 
 By the same model, which wrote only the restorations.

@@ -240,7 +240,10 @@ class MemoryPreemptionTest extends ClusterFixture {
     }
   }
 
-  /** worker-1 does not begin the underestimated query, so worker-0 holds its hash table. */
+  /**
+   * worker-1 does not begin the underestimated query, so worker-0 holds its hash table for the
+   * exchanged rows.
+   */
   @Test
   void joinDoesNotSpillBesideAQueryThatExceedsItsPlannedMemory() throws Exception {
     InProcessOptions options = InProcessOptions.ofWorkers(2);
@@ -248,7 +251,7 @@ class MemoryPreemptionTest extends ClusterFixture {
     try (SqlClient client = new SqlClient(cluster.connect());
         SqlClient reader = new SqlClient(cluster.connect())) {
       client.execute(CREATE_TABLE);
-      CompletableFuture<Long> firstQueryId = new CompletableFuture<>();
+      CompletableFuture<RunFragment> firstAttempt = new CompletableFuture<>();
       CompletableFuture<Void> joinEnd = new CompletableFuture<>();
       cluster
           .getNode("worker-1")
@@ -256,34 +259,35 @@ class MemoryPreemptionTest extends ClusterFixture {
           .setRequestInterceptor(
               request -> {
                 if (request instanceof RunFragment run) {
-                  firstQueryId.complete(run.queryId());
-                  if (firstQueryId.join() == run.queryId()) {
+                  firstAttempt.complete(run);
+                  if (firstAttempt.join().queryId() == run.queryId()) {
                     Futures.await(joinEnd.copy());
                   }
                 }
               });
       reader.execute(
           """
-          SET trivet.node_shares = uniform; SET trivet.disabled_optimizations = replanning;
+          SET trivet.node_shares = uniform; SET trivet.strategy = right_deep;
+          SET trivet.disabled_optimizations = 'replanning, replication';
           SET trivet.row_count_factors = 'texts = 0.01'
           """);
       // Otherwise the join preempts the first query once that is 10 s late.
       client.execute("SET trivet.scheduling = fair; SET trivet.node_shares = uniform");
       CompletableFuture<List<String>> rows =
-          Futures.supplyAsync(
-              () ->
-                  reader.selectRows(
-                      "SELECT count(*) FROM texts a JOIN texts b ON a.id = b.id AND a.body <= b.body"));
+          Futures.supplyAsync(() -> reader.selectRows(FINITE_QUERY));
       try {
         InProcessCluster.waitUntil(
             "the query holds two thirds of memory_bytes",
             () -> getReservedBytes("worker-0") > options.memoryBytes() * 2 / 3);
+        InProcessCluster.waitUntil(
+            "worker-0 probes", () -> hasJoinedRows(firstAttempt.join(), List.of("worker-0")));
         ExpectedFailure.assertBugShows(
             1284, "not to contain pattern", () -> assertJoinDoesNotSpill(client, 160_000));
       } finally {
         joinEnd.complete(null);
       }
-      assertThat(rows.get()).containsExactly("240000");
+      long idSum = 240_000L * 240_001 / 2 - 1;
+      assertThat(rows.get()).containsExactly("719997|" + 3 * idSum + "|719997");
     }
   }
 

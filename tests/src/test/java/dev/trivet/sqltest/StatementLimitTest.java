@@ -31,14 +31,16 @@ final class StatementLimitTest {
               SqlFile.execute(connection, "SELECT count(*) FROM " + nestedJoins + " s").getFirst())
           .isEqualTo("ERROR 22012: division by zero");
       StringBuilder largeJoin = new StringBuilder("WITH c0 AS (SELECT k FROM t)");
-      for (int depth = 0; depth < 8; depth++) {
+      for (int depth = 0; depth < 10; depth++) {
         largeJoin.append(
             ", c%d AS (SELECT k FROM c%d UNION SELECT k FROM c%d)"
                 .formatted(depth + 1, depth, depth));
       }
-      largeJoin.append(" SELECT count(b.k) FROM t a LEFT JOIN c8 b ON a.k = 1 / b.k");
-      assertThat(SqlFile.execute(connection, largeJoin.toString()).getFirst())
-          .contains("ERROR 54001", "division by zero", "beyond the limit");
+      largeJoin.append(" SELECT count(b.k) FROM t a LEFT JOIN %s b ON a.k = 1 / b.k");
+      assertThat(SqlFile.execute(connection, largeJoin.toString().formatted("c8")).getFirst())
+          .isEqualTo("ERROR 22012: division by zero");
+      assertThat(SqlFile.execute(connection, largeJoin.toString().formatted("c10")).getFirst())
+          .contains("ERROR 54001", "beyond the limit of 5000 operators");
       assertThat(
               SqlFile.execute(connection, "CREATE USER " + "u".repeat(64) + " PASSWORD 'secret'")
                   .getFirst())
