@@ -35,7 +35,7 @@ the first run of ded4da57, and a little during the first one of the fixes.
 | A small `SELECT`, ms | 5.6, 4.2, 4.9 | 4.0, 4.3, 3.5 |
 
 No cost shows for queries, and at most 5% for the load. A small commit takes 1 to 2 ms longer, and DDL 2 to 4 ms, which includes the syncs of
-[bug 2305](bugs/bug-2305-audit-rows-after-a-crash.md). That build is f9df1793. The same at 6c3cedd2, which has all later fixes that touch the path of a query or a load:
+[bug 2305](bugs/bug-2305-audit-rows-after-a-crash.md). That build is f9df1793. The same at 6c3cedd2:
 
 | In three runs | ded4da57 | 6c3cedd2 |
 |---|---|---|
@@ -47,6 +47,18 @@ No cost shows for queries, and at most 5% for the load. A small commit takes 1 t
 
 No cost shows for the queries or the load. The median small commit takes 3 ms longer, and DDL 4 ms.
 These runs do not cover the result cache, backups or `REPEATABLE` samples. Each bug's file has its own cost.
+
+The same at 81b51815, whose commits also wait for a reading of another clock, and whose DDL is applied once on trial. The `SELECT` is another one than above.
+
+| In three runs | ded4da57 | 81b51815 |
+|---|---|---|
+| The 12 queries, geometric mean, s | 0.272, 0.233, 0.260 | 0.253, 0.245, 0.239 |
+| Load of 144M rows from Parquet, s | 24.7, 18.7, 19.5 | 19.5, 19.6, 19.8 |
+| `INSERT` of one row, ms | 22.6, 20.8, 23.1 | 22.2, 23.6, 24.0 |
+| `CREATE VIEW`, ms | 8.8, 8.0, 7.8 | 10.2, 11.9, 12.9 |
+| A `SELECT` of that table, ms | 16.1, 15.3, 16.2 | 14.6, 16.2, 15.9 |
+
+No cost shows for the queries or the load. The median small commit takes 1 ms longer, and DDL 4 ms. That profile has one coordinator, and large batches were not timed.
 
 With `--profile siltmark-240 --scale-factor 30 --seed 77 --runs 1 --warmups 1`, alternately, on a cluster that each commit loaded once:
 

@@ -43,3 +43,6 @@ pass. Passes follow after 1, 2, 4 and more seconds. If a copy fails four times, 
 **Two workers.** A tester suspected that one SIGTERM holds a running write for 2 minutes there. It does if the worker stays away, and that is intended:
 the write cannot be acknowledged with one copy, so the alternative is to fail it in every rolling restart. On real processes, a `COPY` succeeded when the worker returned after 10 s,
 ended at its `statement_timeout`, and otherwise failed with 53000 after 120 s. New writes failed with 53000 at once.
+
+**On 240 workers.** An independent tester (a model) ran fbd3c359 with `siltmark-240` at scale factor 30. All five loads, in both layouts, succeeded under 35 kills, 7 freezes and
+6 partitions in turn, and their sums equaled DuckDB's. All 169 answers of 54 queries under 26 further faults were exact. Overlapping faults and `COPY` were not run at that size.
