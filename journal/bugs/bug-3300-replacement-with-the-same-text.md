@@ -6,7 +6,7 @@
 
 **Cause.** `View.hasSameQuery` ignored the column names, and the view had no pinned count before or after.
 
-**Fix.** It compares them.
+**Fix.** `KnownRelation` compares them.
 
 **Test.** Two cases of `ConcurrentDefinitionTest.refusesCommitThatReliesOnAChangedFact`.
 

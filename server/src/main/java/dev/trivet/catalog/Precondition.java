@@ -145,7 +145,10 @@ public sealed interface Precondition {
 
     @Override
     public void checkState(CatalogState state) {
-      checkRelation(state, View::hasSameQuery);
+      checkRelation(
+          state,
+          (known, current) ->
+              known.hasSameQuery(current) && known.columnNames().equals(current.columnNames()));
     }
 
     private void checkRelation(CatalogState state, BiPredicate<View, View> isSame) {

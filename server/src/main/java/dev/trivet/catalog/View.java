@@ -238,7 +238,6 @@ public record View(
    */
   boolean hasSameQuery(View other) {
     return id == other.id
-        && columnNames.equals(other.columnNames)
         && visibleColumnCounts.entrySet().stream()
             .allMatch(
                 pin ->

@@ -96,6 +96,8 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE VIEW whole AS TABLE orders; COMMIT; BEGIN; CREATE VIEW outer_view AS TABLE whole | ALTER TABLE orders ADD tax int; CREATE OR REPLACE VIEW whole AS TABLE orders | SELECT 1
           CREATE VIEW whole AS TABLE orders; COMMIT; BEGIN; CREATE OR REPLACE VIEW whole AS SELECT 1 AS id, 2 AS price | ALTER TABLE orders ADD tax int; CREATE OR REPLACE VIEW whole AS TABLE orders | SELECT 1
           CREATE TABLE copy (LIKE orders) | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON orders TO @user | INSERT INTO copy TABLE orders
+          CREATE TABLE @b.copy (LIKE orders) | DROP TABLE @a.orders CASCADE | INSERT INTO copy TABLE orders
+          CREATE TABLE @b.copy (LIKE @a.orders) | DROP SCHEMA @a CASCADE; CREATE SCHEMA @a AUTHORIZATION @user; CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON @a.orders TO @user | INSERT INTO copy TABLE @a.orders
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           ALTER TABLE orders DROP price | ALTER SCHEMA @a RENAME TO @old | SELECT 1

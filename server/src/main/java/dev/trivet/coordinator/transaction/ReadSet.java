@@ -144,6 +144,9 @@ final class ReadSet {
         .findRelation(relationId)
         .ifPresent(
             committed -> {
+              if (!copiedNames.isEmpty()) {
+                resolvedNames.checkNotRedirected(committed.getKey());
+              }
               recordRelation(committed.getKey());
               resolvedNames.recordRead(committed, statementState);
               if (committed instanceof Table table) {
