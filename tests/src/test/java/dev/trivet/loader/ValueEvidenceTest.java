@@ -11,6 +11,13 @@ import org.junit.jupiter.api.Test;
 
 class ValueEvidenceTest extends LoadTestBase {
   @Test
+  void refusesAColumnWithGroupingPointsAndFractions() throws IOException, SQLException {
+    client.execute("CREATE TABLE amounts (amount numeric)");
+    assertThat(failLoad("amounts", writeFile("a.csv", "amount\n19.99\n1.234\n1.234.567\n")))
+        .contains("1.234 is ambiguous", "1.234.567");
+  }
+
+  @Test
   void createKeepsTheDigitsOfSubnormalNumbers() throws IOException, SQLException {
     Path file = writeFile("p.csv", "a,b\n1.23456789e-320,1.5e-320\n2.5e-3,1.23456789e-300\n");
     assertThat(loadFiles("--create", "p_values", file)).contains("\"a\" text", "\"b\" double");

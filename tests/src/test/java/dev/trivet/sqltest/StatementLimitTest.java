@@ -30,21 +30,24 @@ final class StatementLimitTest {
       assertThat(
               SqlFile.execute(connection, "SELECT count(*) FROM " + nestedJoins + " s").getFirst())
           .isEqualTo("ERROR 22012: division by zero");
-      StringBuilder largeJoin = new StringBuilder("WITH c0 AS (SELECT k FROM t)");
-      for (int depth = 0; depth < 10; depth++) {
-        largeJoin.append(
-            ", c%d AS (SELECT k FROM c%d UNION SELECT k FROM c%d)"
-                .formatted(depth + 1, depth, depth));
-      }
-      largeJoin.append(" SELECT count(b.k) FROM t a LEFT JOIN %s b ON a.k = 1 / b.k");
-      assertThat(SqlFile.execute(connection, largeJoin.toString().formatted("c8")).getFirst())
+      assertThat(SqlFile.execute(connection, formatLargeJoin(8)).getFirst())
           .isEqualTo("ERROR 22012: division by zero");
-      assertThat(SqlFile.execute(connection, largeJoin.toString().formatted("c10")).getFirst())
+      assertThat(SqlFile.execute(connection, formatLargeJoin(10)).getFirst())
           .contains("ERROR 54001", "beyond the limit of 5000 operators");
       assertThat(
               SqlFile.execute(connection, "CREATE USER " + "u".repeat(64) + " PASSWORD 'secret'")
                   .getFirst())
           .contains("ERROR 0A000", "63 bytes");
     }
+  }
+
+  private static String formatLargeJoin(int cteDepth) {
+    StringBuilder sql = new StringBuilder("WITH c0 AS (SELECT k FROM t)");
+    for (int depth = 0; depth < cteDepth; depth++) {
+      sql.append(
+          ", c%d AS (SELECT k FROM c%d UNION SELECT k FROM c%d)"
+              .formatted(depth + 1, depth, depth));
+    }
+    return sql + " SELECT count(b.k) FROM t a LEFT JOIN c%d b ON a.k = 1 / b.k".formatted(cteDepth);
   }
 }
