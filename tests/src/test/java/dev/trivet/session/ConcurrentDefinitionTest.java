@@ -1,5 +1,6 @@
 package dev.trivet.session;
 
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
@@ -237,6 +238,31 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
     }
     client.assertError(addPrefix(lastSql + "; COMMIT"), "40001");
     client.execute("ROLLBACK");
+  }
+
+  @Test
+  void refusesCopyThroughAViewOfAReplacedSchema() throws SQLException {
+    executeSql(user, "BEGIN; CREATE TABLE @b.copy (LIKE @a.orders)");
+    executeSql(
+        client,
+        """
+        ALTER SCHEMA @a RENAME TO @old; CREATE SCHEMA @a AUTHORIZATION @user;
+        CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; CREATE VIEW @a.whole AS TABLE @a.orders;
+        GRANT SELECT ON @a.whole TO @user\
+        """);
+    ExpectedFailure.assertBugShows(
+        3360,
+        "not to be null",
+        () -> user.assertError(addPrefix("INSERT INTO copy TABLE @a.whole; COMMIT"), "40001"));
+  }
+
+  @Test
+  void readsAReplacedTableAfterAnUnrelatedCreation() throws SQLException {
+    executeSql(user, "BEGIN; CREATE TEMP TABLE copy AS TABLE archive; TABLE orders");
+    executeSql(client, "DROP TABLE @a.orders CASCADE");
+    ExpectedFailure.assertBugShows(
+        3361, "which relation the name", () -> executeSql(user, "TABLE orders"));
+    user.execute("ROLLBACK");
   }
 
   @Test
