@@ -54,7 +54,9 @@ import dev.trivet.storage.table.StorageMessages.DeleteLoads;
 import dev.trivet.storage.table.StorageMessages.DeleteSections;
 import dev.trivet.storage.table.StorageMessages.DiscardStagedRows;
 import dev.trivet.storage.table.StorageMessages.GetHistory;
+import dev.trivet.storage.table.StorageMessages.IntactSections;
 import dev.trivet.storage.table.StorageMessages.Inventory;
+import dev.trivet.storage.table.StorageMessages.ListIntactSections;
 import dev.trivet.storage.table.StorageMessages.ListInventory;
 import dev.trivet.storage.table.StorageMessages.ListLegacyLoads;
 import dev.trivet.storage.table.StorageMessages.LoadInventory;
@@ -83,6 +85,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -209,6 +212,7 @@ public final class Storage implements AutoCloseable {
               .forEach(rewriter::scheduleCheck);
         });
     transport.register(ListInventory.class, _ -> listInventory());
+    transport.register(ListIntactSections.class, this::listIntactSections);
     transport.register(
         ListLegacyLoads.class,
         request ->
@@ -370,6 +374,13 @@ public final class Storage implements AutoCloseable {
         store.measureSpace().withRewriteBytes(Math.max(earlierRewriteBytes, getRewriteBytes())),
         removalFile.getVersion(),
         removalFile.getMissingLoadIds());
+  }
+
+  private IntactSections listIntactSections(ListIntactSections request) {
+    return new IntactSections(
+        store.listLoads().stream()
+            .filter(load -> request.loadIds().contains(load.loadId()))
+            .collect(Collectors.toMap(LoadInventory::loadId, LoadInventory::buckets)));
   }
 
   private long getRewriteBytes() {

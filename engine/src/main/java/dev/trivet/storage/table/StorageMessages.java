@@ -151,6 +151,18 @@ public final class StorageMessages {
   @MessageId("storage.list_inventory")
   public record ListInventory() implements Request<Inventory> {}
 
+  /** Lists the intact sections of {@code loadIds}, without disk I/O. */
+  @MessageId("storage.list_intact_sections")
+  public record ListIntactSections(Set<Long> loadIds) implements Request<IntactSections> {}
+
+  /** Has {@link LoadInventory#buckets} for each requested load that the worker stores. */
+  public record IntactSections(Map<Long, BucketSet> bucketsByLoad) {
+    public boolean containsSection(long loadId, int bucket) {
+      BucketSet buckets = bucketsByLoad.get(loadId);
+      return buckets != null && buckets.contains(bucket);
+    }
+  }
+
   /** Like {@link ListInventory}, after the {@code RoundFence} has ended all other rounds. */
   @MessageId("storage.begin_round")
   public record BeginRound(long roundId) implements Request<Inventory> {}

@@ -10,6 +10,7 @@ import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableWatermark;
+import dev.trivet.coordinator.membership.IntactSectionCheck;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.optimizer.incremental.AppendedRows;
 import dev.trivet.optimizer.incremental.DerivedPlans;
@@ -19,6 +20,7 @@ import dev.trivet.optimizer.incremental.StoredState;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.Plans;
+import dev.trivet.session.Services;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
 import dev.trivet.session.setting.SettingDefinitions;
@@ -81,7 +83,8 @@ final class ViewRefresh {
     List<TableWatermark> watermarks = AppendedRows.listWatermarks(plan, snapshot);
     Optional<List<TableWatermark>> oldWatermarks =
         view.getLastRefresh().findState(fingerprint).map(State::watermarks);
-    if (oldWatermarks.equals(Optional.of(watermarks))) {
+    boolean isUnchanged = oldWatermarks.equals(Optional.of(watermarks));
+    if (isUnchanged && hasIntactRows()) {
       confirmRefresh();
       return 0;
     }
@@ -108,9 +111,18 @@ final class ViewRefresh {
       return loadFromStates(query, plan, subplans);
     }
     return oldWatermarks
+        .filter(_ -> !isUnchanged)
         .flatMap(old -> subplans.getFirst().planDelta(old, snapshot))
+        .filter(_ -> hasIntactRows())
         .map(delta -> appendRows(query, plan, delta))
         .orElseGet(() -> loadView(query, snapshot.getState()));
+  }
+
+  /** Keeping rows that are lost would leave the view unreadable after the refresh. */
+  private boolean hasIntactRows() {
+    Services services = context.getSession().getServices();
+    return new IntactSectionCheck(services.transport(), services.membership())
+        .hasAllSections(context.getSnapshot().getState(), view);
   }
 
   private static boolean isAppendable(MergeablePlan subplan, PlanNode plan) {
