@@ -14,4 +14,4 @@ the export is complete if `_SUCCESS` is there.
 
 **Test.** `S3FaultTest.lostResponseToTheSuccessFileGivesNoDefiniteError`.
 
-**Cost.** None. The same fault on a data file still fails the export, which then deletes its files.
+**Cost.** None. Since [bug 3541](bug-3541-lost-response-fails-an-export.md), the HTTP client no longer repeats the request, and the export succeeds.

@@ -1,8 +1,10 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.export.ExportTarget;
 import dev.trivet.io.Futures;
 import dev.trivet.io.external.ObjectStore;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -163,7 +166,7 @@ class S3FaultTest extends ExportFixture {
     }
   }
 
-  /** Bug 3281. The HTTP client repeats a completion whose response is lost, and gets this error. */
+  /** Bug 3281. A proxy that repeats a completion whose response is lost gets this error. */
   @Test
   void lostResponseToTheSuccessFileGivesNoDefiniteError() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(1));
@@ -175,6 +178,47 @@ class S3FaultTest extends ExportFixture {
                 && request.sendError(404, "NoSuchUpload"));
     getClient().assertError(createCall(location, "SELECT 1"), "08007");
     assertComplete(location, "1|1");
+  }
+
+  /** Bug 3541. */
+  @ParameterizedTest
+  @ValueSource(strings = {"part-", "_SUCCESS"})
+  void exportSucceedsIfTheResponseToACompletionIsLost(String name) throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    AtomicInteger lostResponseCount = new AtomicInteger();
+    server.setInterceptor(
+        request -> {
+          if (request.isCompletion()
+              && request.key().contains(name)
+              && server.completeUpload(request)) {
+            lostResponseCount.incrementAndGet();
+            throw new IOException("closes the connection");
+          }
+          return false;
+        });
+    assertComplete(location, selectValue(createCall(location, "SELECT 1")));
+    assertThat(lostResponseCount).hasValue(1);
+  }
+
+  /** Bug 3542. An internal error is logged with all its causes. */
+  @ParameterizedTest
+  @CsvSource({
+    "session_token, 'hunter8\n'",
+    "access_key_id, 'key\nsecret_access_key=hunter8'",
+    "region, 'us-east-1\nsecret_access_key=hunter8'",
+    "endpoint_url, 'http://127.0.0.1:1,secret_access_key=hunter8'"
+  })
+  void malformedOptionIsRefusedWithoutItsValue(String name, String value) {
+    Map<String, String> options = new HashMap<>(location.options());
+    options.put(name, value);
+    assertThatThrownBy(
+            () -> new StoreLocation(location.path(), options).openStore().deleteObject("b"))
+        .isInstanceOfSatisfying(
+            TrivetException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.INVALID_PARAMETER_VALUE))
+        .hasMessageContaining(name)
+        .hasMessageNotContaining("hunter8")
+        .hasNoCause();
   }
 
   /** Bug 3125. A late worker finishes a file while it still sees the marker. */

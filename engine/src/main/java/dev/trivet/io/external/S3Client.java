@@ -12,8 +12,12 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class S3Client {
   static final int NOT_FOUND = 404;
   private static final Pattern PATH = Pattern.compile("s3://([\\w.-]+)(?:/+(.*?))?/*");
+  private static final Pattern LINE_BREAK = Pattern.compile("[\\r\\n]");
 
   private static final Pattern ERROR_ELEMENT = Pattern.compile("<(Code|Message)>([^<]*)");
 
@@ -45,11 +50,21 @@ final class S3Client {
     String endpoint =
         options.getOrDefault(
             StoreLocation.ENDPOINT, "https://s3.%s.amazonaws.com".formatted(region));
+    // The JDK's error would quote the header, which holds credentials.
+    for (String name :
+        List.of(StoreLocation.REGION, StoreLocation.ACCESS_KEY, StoreLocation.SESSION_TOKEN)) {
+      checkArgument(
+          !LINE_BREAK.matcher(options.getOrDefault(name, "")).find(),
+          "the S3 option %s contains a line break".formatted(name));
+    }
     checkArgument(
         path.matches(), "\"%s\" is not of the form s3://bucket/prefix".formatted(location));
     checkArgument(
         endpoint.matches("https?://[^/\\s]+/?"),
         "the S3 endpoint \"%s\" is not of the form https://host:port".formatted(endpoint));
+    checkArgument(
+        isValidUrl(endpoint),
+        "the S3 option endpoint_url or region does not give a URL of the form https://host:port");
     String accessKey = options.get(StoreLocation.ACCESS_KEY);
     String secretKey = options.get(StoreLocation.SECRET_KEY);
     String token = options.get(StoreLocation.SESSION_TOKEN);
@@ -198,6 +213,16 @@ final class S3Client {
                 .results()
                 .map(element -> element.group(2))
                 .collect(Collectors.joining(": "));
+  }
+
+  /** The parser's error quotes a part of {@code url}, which may be a misquoted credential. */
+  private static boolean isValidUrl(String url) {
+    try {
+      var _ = new URI(url).toURL();
+      return true;
+    } catch (URISyntaxException | MalformedURLException _) {
+      return false;
+    }
   }
 
   private static void checkArgument(boolean isValid, String message) {

@@ -43,6 +43,10 @@ final class S3Transport implements HttpClient {
     connection.setReadTimeout(readTimeoutMillis);
     connection.setUseCaches(false);
     connection.setDoOutput(method.equals("PUT") || method.equals("POST"));
+    if (method.equals("POST") && body != null && body.length > 0) {
+      // Otherwise the JDK resends it after a lost response, and the caller cannot count attempts.
+      connection.setFixedLengthStreamingMode(body.length);
+    }
     FutureTask<ResponseInputStream> exchange =
         new FutureTask<>(() -> exchangeMessages(connection, body));
     Thread.ofPlatform().name("s3-request").daemon().start(exchange);
