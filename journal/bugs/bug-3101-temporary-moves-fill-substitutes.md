@@ -1,4 +1,4 @@
-# Bug 3101: temporary moves filled their substitutes needlessly
+# Bug 3101: temporary moves filled their substitutes needlessly (open)
 
 **Found by** an independent tester (a model), in the unreleased fix of [bug 1411](bug-1411-large-old-files-without-holes.md). No rows are lost.
 
@@ -13,4 +13,5 @@
 **Cost.** Such a resize takes up to three more rounds in that model.
 
 **Limit.** Three of the model's eight cases need that space, and still leave 10%, 7% and 1%. Their old workers are at least 90% full, and
-without it the resize would never end.
+without it the resize would never end: a file without holes is freed only when its remaining sections are elsewhere, and the substitutes have no other space for them.
+No further fix was tried. `MoveSpaceTest.temporaryMovesLeaveSpaceForLoadsIfOneFileNeedsThatSpace` is the expected failure.

@@ -147,6 +147,21 @@ class MoveSpaceTest {
     assertThat(minFreeFraction).isGreaterThan(expectedFreeFraction);
   }
 
+  @Test
+  void temporaryMovesLeaveSpaceForLoadsIfOneFileNeedsThatSpace() {
+    defersConfirmation = true;
+    storeLoads(1, 0.97);
+    mergeFiles();
+    resizeCluster(5);
+    assertMoveIsComplete();
+    if (hasHoles) {
+      assertThat(minFreeFraction).isGreaterThan(0.15);
+    } else {
+      ExpectedFailure.assertBugShows(
+          3101, "to be greater than", () -> assertThat(minFreeFraction).isGreaterThan(0.15));
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 1, 0.65", "3, 5, 0.65", "3, 5, 0.73", "5, 1, 0.64"})
   void replacementFreesTheSpaceOfUnboundedFiles(
