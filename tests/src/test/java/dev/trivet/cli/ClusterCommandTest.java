@@ -241,7 +241,7 @@ class ClusterCommandTest {
     }
     assertThatThrownBy(() -> LocalCluster.start(copy, null, null))
         .hasMessageContaining("of another copy of this cluster");
-    assertThatThrownBy(() -> LocalResizer.retireWorker(copy, "worker-99"))
+    assertThatThrownBy(() -> LocalResizer.retireWorker(copy, "worker-99", _ -> {}))
         .hasMessageContaining("of another copy of this cluster");
   }
 

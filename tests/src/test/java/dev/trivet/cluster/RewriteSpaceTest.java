@@ -1,6 +1,7 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
@@ -13,6 +14,7 @@ import dev.trivet.storage.table.StorageMessages.ConfirmLoad;
 import dev.trivet.storage.table.StoredLoad;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -61,6 +63,26 @@ class RewriteSpaceTest extends LoadFixture {
     InProcessCluster.waitUntil("the split has ended", () -> !hasOriginalLoad());
     InProcessCluster.waitUntil("no warning remains", () -> selectWarnings().isEmpty());
     client.assertRows("SELECT count(DISTINCT note) FROM large", Integer.toString(LARGE_ROW_COUNT));
+  }
+
+  /** Bug 3543. The split of table {@code filler} never fits, so the consumer ends the wait. */
+  @Test
+  void resizeReportsWhyASplitWaits() throws SQLException {
+    client.execute("DROP TABLE small");
+    limitSpace(0.25, 0.7);
+    client.execute("CALL trivet.split_buckets()");
+
+    assertThatThrownBy(
+            () ->
+                new ResizeClient(cluster.getUrl())
+                    .awaitBalance(
+                        warning -> {
+                          if (warning.contains("\"large\"")) {
+                            throw new CancellationException(warning);
+                          }
+                        }))
+        .isInstanceOf(CancellationException.class)
+        .hasMessageContainingAll("bucket split", "worker-0", "until retained data expires");
   }
 
   @Test

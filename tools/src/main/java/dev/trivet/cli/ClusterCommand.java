@@ -240,7 +240,8 @@ public final class ClusterCommand {
       @Mixin DirectoryOption directory,
       @Parameters(paramLabel = "COUNT", description = "How many; each is like worker-0.") int count)
       throws IOException {
-    LocalResizer.addWorkers(directory.path, count).forEach(spec.commandLine().getOut()::println);
+    LocalResizer.addWorkers(directory.path, count, this::printWarning)
+        .forEach(spec.commandLine().getOut()::println);
   }
 
   @Command(
@@ -252,7 +253,11 @@ public final class ClusterCommand {
       @Parameters(paramLabel = "NODE_ID", description = "The worker, as status names it.")
           String nodeId)
       throws IOException {
-    LocalResizer.retireWorker(directory.path, nodeId);
+    LocalResizer.retireWorker(directory.path, nodeId, this::printWarning);
+  }
+
+  private void printWarning(String message) {
+    spec.commandLine().getErr().println("warning: " + message);
   }
 
   @Command(

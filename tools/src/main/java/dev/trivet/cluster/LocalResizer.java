@@ -5,15 +5,18 @@ import dev.trivet.columnar.TrivetException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Grows and shrinks a running cluster on this machine. Each call returns once the data has moved.
+ * Meanwhile it tells {@code onWarning} why a bucket split waits.
  */
 public final class LocalResizer {
   private LocalResizer() {}
 
   /** Starts {@code count} workers like the profile's first, adds them, and returns their ids. */
-  public static List<String> addWorkers(Path path, int count) throws IOException {
+  public static List<String> addWorkers(Path path, int count, Consumer<String> onWarning)
+      throws IOException {
     ClusterDirectory directory = openDirectory(path);
     try (var _ = directory.acquireLock()) {
       try (LocalCluster before = new LocalCluster(directory)) {
@@ -33,14 +36,15 @@ public final class LocalResizer {
         ClusterStarter.awaitReady(cluster, ClusterStarter.START_TIMEOUT, nodeIds::contains);
         ResizeClient client = new ResizeClient(cluster.getUrl());
         client.addWorkers(nodeIds);
-        client.awaitBalance();
+        client.awaitBalance(onWarning);
         return nodeIds;
       }
     }
   }
 
   /** Retires a worker, stops it, and leaves it out of later starts. Its directory stays. */
-  public static void retireWorker(Path path, String nodeId) throws IOException {
+  public static void retireWorker(Path path, String nodeId, Consumer<String> onWarning)
+      throws IOException {
     ClusterDirectory directory = openDirectory(path);
     try (var _ = directory.acquireLock();
         LocalCluster cluster = new LocalCluster(directory)) {
@@ -48,7 +52,7 @@ public final class LocalResizer {
       ClusterNode worker = cluster.getNode(nodeId);
       ResizeClient client = new ResizeClient(cluster.getUrl());
       client.retireWorkers(List.of(nodeId));
-      client.awaitBalance();
+      client.awaitBalance(onWarning);
       directory.writeSettings(directory.readSettings().withRetiredNode(nodeId));
       LocalCluster.stopNodes(List.of(worker));
     }

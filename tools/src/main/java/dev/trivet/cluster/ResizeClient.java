@@ -9,12 +9,20 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** An operator's SQL for resizing the cluster at {@code url}, on a new connection each time. */
 public record ResizeClient(String url) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofMinutes(2);
+  private static final String CAUSE_SEPARATOR = " waits: ";
+  private static final String SELECT_SPLIT_WARNINGS =
+      "SELECT message FROM system.placement_warnings WHERE message LIKE '%"
+          + CAUSE_SEPARATOR
+          + "%'";
 
   /** Adds workers that have been started, once they have registered. */
   public void addWorkers(List<String> nodeIds) {
@@ -59,7 +67,19 @@ public record ResizeClient(String url) {
 
   /** Waits, however long the data takes to move, until {@link #isBalanced}. */
   public void awaitBalance() {
+    awaitBalance(_ -> {});
+  }
+
+  /** Also passes to {@code onWarning} why the bucket split of a table waits, once per table. */
+  public void awaitBalance(Consumer<String> onWarning) {
+    Set<String> reportedSubjects = new HashSet<>();
     while (!isBalanced()) {
+      for (String warning : runStatement(SELECT_SPLIT_WARNINGS, List.of())) {
+        // The byte counts in the cause change with every round.
+        if (reportedSubjects.add(warning.substring(0, warning.lastIndexOf(CAUSE_SEPARATOR)))) {
+          onWarning.accept(warning);
+        }
+      }
       Clock.getSystemClock().sleep(POLL_INTERVAL.multipliedBy(10));
     }
   }
