@@ -8,6 +8,13 @@ while the deleted rows take 16% of the disks. Even a retention of 0 frees nothin
 **Cause.** The rewrite waits until its source is not retained, or less than 20% is free. A rewrite may take 80% of the free space, so by then one of over 16% of the capacity does not fit.
 
 **Fix.** None was built. Rewriting such a load at once would release the undo data again, which is worse than a refused load, so the fix of bug 2790 stays.
-Left to try: rewrite a load in parts, or reserve the rewrite's space against other loads.
+These options were examined by reading, and none was tried:
+
+| Option | Why it was not built |
+|---|---|
+| Reserve the rewrite's space against other loads | In the symptom's case, loads would be refused from 70% full until the retention ends. They now fail only on full disks. |
+| Start the rewrite just before it no longer fits | Its source stays for the deleted rows, so 6% is free afterwards, and they are released for the rewrite. |
+| Let it take all free space | That raises the limit only from 16% to 20% of the capacity, and fails concurrent loads. |
+| Rewrite some buckets at a time | Only this keeps both the undo data and the loads, so it is left to try. A load would lose buckets under the same id, but leases, the append log and the history name whole loads, and the catalog counts stored and deleted rows only per load. |
 
 **Test.** `RewriteSpaceTest.delayedRewriteFreesDeletedRows` is the expected failure.
