@@ -78,6 +78,22 @@ class UnneededErrorTest extends SqlClientTestBase {
     assertThat(error.getSQLState()).isIn("22P02", "22012");
   }
 
+  /** Each failing key copies the inputs of its join, so the plan exceeds the operator limit. */
+  @Test
+  void planThatExceedsALimitAfterAnErrorNamesBothCauses() throws SQLException {
+    createCodes("oversized_plan");
+    String query =
+        IntStream.range(0, 100)
+            .mapToObj(
+                index ->
+                    " JOIN codes t%2$d ON t%1$d.code::int = t%2$d.id".formatted(index, index + 1))
+            .collect(Collectors.joining("", "SELECT count(*) FROM codes t0", ""));
+    SQLException error = catchThrowableOfType(SQLException.class, () -> client.execute(query));
+    assertThat(error.getSQLState()).isEqualTo("54001");
+    assertThat(error.getMessage())
+        .contains("invalid input syntax for type integer", "limit of 5000 operators");
+  }
+
   @Test
   void skippedSubqueryWithSeveralRowsRaisesNoError() throws SQLException {
     createCodes("skipped_subquery");
