@@ -10,5 +10,4 @@
 
 **Test.** `EntryCostTest.grantsAndRevocationsOfManyRolesOnManyTablesAreAdmitted`.
 
-**Cost.** A transaction with many separate grants or revocations on each of many objects has no bound on its time. Each of its statements applies the earlier ones again,
-so it has taken many times as long to get there. One `REVOKE` of thousands of memberships from one role also takes quadratic time.
+**Cost.** Removals, and the edits of different objects together, have no bound on their time. [Bug 3130](bug-3130-repeated-changes-of-one-object.md) lists those of which a series takes quadratic time.

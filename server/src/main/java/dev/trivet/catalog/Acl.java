@@ -23,12 +23,12 @@ public record Acl(List<Grant> grants) {
 
   /** One privilege of one role, which may grant it to others if it is {@code grantable}. */
   public record Grant(long granteeId, long grantorId, Privilege privilege, boolean grantable) {
-    private Grant withoutOption() {
-      return new Grant(granteeId, grantorId, privilege, false);
+    Grant withoutOption() {
+      return grantable ? new Grant(granteeId, grantorId, privilege, false) : this;
     }
   }
 
-  private record Holder(long roleId, Privilege privilege) {}
+  record Holder(long roleId, Privilege privilege) {}
 
   /** Returns the list of a new object: its owner has every privilege. */
   static Acl createInitial(ObjectKind kind, long ownerId) {

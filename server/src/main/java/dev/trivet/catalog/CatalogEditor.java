@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,6 +43,9 @@ final class CatalogEditor {
 
   /** By table id and load id, the moves that {@link #finishMoves} has yet to apply. */
   private final Map<Long, Map<Long, List<Change.MoveReplicas>>> moves = new LinkedHashMap<>();
+
+  /** By label, the tables that {@link #finishLabels} has yet to add to it. */
+  private final Map<String, Set<Long>> labelTableIds = new LinkedHashMap<>();
 
   /** By table id, the deletions of each load in {@link #initialState}. */
   private final Map<Long, Map<Long, Deletions>> initialDeletions = new HashMap<>();
@@ -109,12 +113,15 @@ final class CatalogEditor {
         default -> {
           finishLoads();
           finishMoves();
+          objects.prepareChange(change);
         }
       }
       applyChange(change, checkpoint);
     }
     finishLoads();
     finishMoves();
+    finishLabels();
+    objects.finishEdits();
   }
 
   private void applyChange(Change change, Runnable checkpoint) {
@@ -303,6 +310,7 @@ final class CatalogEditor {
   }
 
   private void restoreLabels(Change.RestoreLabels restore) {
+    finishLabels();
     restore
         .labels()
         .forEach((label, commit) -> labels.merge(label, commit, LabelCommit::addTablesOf));
@@ -460,9 +468,17 @@ final class CatalogEditor {
       return false;
     }
     if (!owner.tableIds().contains(record.tableId())) {
-      labels.put(label, owner.withTable(record.tableId()));
+      labels.putIfAbsent(label, owner);
+      labelTableIds.computeIfAbsent(label, _ -> new LinkedHashSet<>()).add(record.tableId());
     }
     return true;
+  }
+
+  private void finishLabels() {
+    labelTableIds.forEach(
+        (label, tableIds) ->
+            labels.computeIfPresent(label, (_, owner) -> owner.withTables(tableIds)));
+    labelTableIds.clear();
   }
 
   private void deleteRows(Change.DeleteRows delete) {

@@ -127,11 +127,11 @@ public record CatalogState(
               .noneMatch(rows -> rows.userId() == userId || rows.userId() == ObjectIds.NONE);
     }
 
-    LabelCommit withTable(long tableId) {
+    LabelCommit withTables(Collection<Long> addedIds) {
       return new LabelCommit(
           version,
           load,
-          Stream.concat(tableIds.stream(), Stream.of(tableId)).toList(),
+          Stream.concat(tableIds.stream(), addedIds.stream()).toList(),
           marksRows,
           checksums,
           labelIdsByTable);

@@ -25,6 +25,8 @@ final class ObjectEditor implements CatalogObjects {
   private final WorkingMap<String, User> users;
   private final EntryCost cost;
   private final List<ObjectEdit.RevokeAll> revocations = new ArrayList<>();
+  private final GrantsEditor grants;
+  private final MembershipEditor memberships;
   private Database database;
 
   ObjectEditor(CatalogState state, EntryCost cost) {
@@ -33,6 +35,8 @@ final class ObjectEditor implements CatalogObjects {
     views = new WorkingMap<>(state.views(), Indexer.VIEWS);
     users = new WorkingMap<>(state.users(), Indexer.USERS);
     database = state.database();
+    grants = new GrantsEditor(this, cost);
+    memberships = new MembershipEditor(this, cost);
   }
 
   @Override
@@ -64,6 +68,9 @@ final class ObjectEditor implements CatalogObjects {
       if (!(edit instanceof ObjectEdit.RevokeAll)) {
         finishRevocations();
       }
+      if (!GrantsEditor.isIndependent(edit)) {
+        grants.finishEdits();
+      }
       if (isRemoval(edit)) {
         cost.runRemoval(() -> applyEdit(edit));
       } else {
@@ -71,6 +78,21 @@ final class ObjectEditor implements CatalogObjects {
       }
     }
     finishRevocations();
+  }
+
+  /**
+   * Stores the deferred edits that {@code change} may read or overwrite. No {@link LoadsEditor} may
+   * be open, because its copy of a table would overwrite them.
+   */
+  void prepareChange(Change change) {
+    if (!GrantsEditor.isIndependent(change)) {
+      grants.finishEdits();
+    }
+  }
+
+  void finishEdits() {
+    grants.finishEdits();
+    memberships.finishEdits();
   }
 
   private static boolean isRemoval(ObjectEdit edit) {
@@ -124,13 +146,7 @@ final class ObjectEditor implements CatalogObjects {
       case ObjectEdit.SetComment set ->
           editProperties(
               getObject(set.objectId()), old -> old.withComment(set.columnName(), set.text()));
-      case ObjectEdit.EditAcl(long objectId, AclEdit aclEdit) -> {
-        CatalogObject object = getObject(objectId);
-        cost.countSearch(
-            object, aclEdit.countCycleCheckGrants(object.getAcl(), object.getOwnerId()));
-        editProperties(
-            object, old -> old.withAcl(editAcl(object.getAcl(), old.ownerId(), aclEdit)));
-      }
+      case ObjectEdit.EditAcl(long objectId, AclEdit aclEdit) -> editGrants(objectId, aclEdit);
       case ObjectEdit.EditDefaultAcl(DefaultAcl.Scope scope, AclEdit aclEdit) -> {
         if (scope.schemaId() != ObjectIds.NONE) {
           CatalogObject _ = getObject(scope.schemaId());
@@ -142,14 +158,16 @@ final class ObjectEditor implements CatalogObjects {
       }
       case ObjectEdit.RevokeAll revoke -> revocations.add(revoke);
       case ObjectEdit.GrantRole grant ->
-          grantRole(getRole(grant.roleId()), getRole(grant.memberId()), grant.adminOption());
+          memberships.grantRole(
+              getRole(grant.roleId()), getRole(grant.memberId()), grant.adminOption());
       case ObjectEdit.RevokeRole(long roleId, long memberId, boolean onlyAdminOption) ->
-          revokeRole(roleId, getRole(memberId), onlyAdminOption);
+          memberships.revokeRole(roleId, getRole(memberId), onlyAdminOption);
     }
   }
 
   /** Before format 6 the first user could be dropped, so it owns no database of that time. */
   void addAdministrator(User administrator) {
+    memberships.finishEdits();
     putObject(administrator);
     if (administrator.findMembership(ObjectIds.LEGACY_OWNER).isEmpty()) {
       editProperties(database, old -> old.withOwner(administrator.id()));
@@ -247,7 +265,7 @@ final class ObjectEditor implements CatalogObjects {
   }
 
   void dropUser(String name) {
-    requireUser(name);
+    memberships.discardEdits(requireUser(name));
     long roleId = Objects.requireNonNull(users.remove(name)).id();
     requireSuperuser();
     Optional<String> dependent = findRoleDependent(roleId);
@@ -257,9 +275,7 @@ final class ObjectEditor implements CatalogObjects {
           "role \"%s\" cannot be dropped because it %s: use REASSIGN OWNED and DROP OWNED"
               .formatted(name, dependent.get()));
     }
-    Indexer.USERS
-        .findValues(users, IndexKey.Kind.MEMBERSHIP.createKey(roleId))
-        .forEach(member -> revokeRole(roleId, member, false));
+    memberships.removeMembers(roleId);
   }
 
   /** Also throws if the schema was dropped. */
@@ -272,7 +288,7 @@ final class ObjectEditor implements CatalogObjects {
 
   void putUser(User user, boolean replace) {
     if (replace) {
-      requireUser(user.name());
+      memberships.discardEdits(requireUser(user.name()));
     } else if (users.containsKey(user.name())) {
       throw new TrivetException(
           SqlState.DUPLICATE_OBJECT, "role \"%s\" already exists".formatted(user.name()));
@@ -307,11 +323,13 @@ final class ObjectEditor implements CatalogObjects {
     }
   }
 
-  private void requireUser(String name) {
-    if (!users.containsKey(name)) {
+  private User requireUser(String name) {
+    User user = users.get(name);
+    if (user == null) {
       throw new TrivetException(
           SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
     }
+    return user;
   }
 
   private void requireSuperuser() {
@@ -361,6 +379,16 @@ final class ObjectEditor implements CatalogObjects {
     requireUnusedName(relation.getSchemaId(), relation.name());
     requireRoles(relation.getOwnerId(), relation.getAcl().grants());
     putObject(relation);
+  }
+
+  private void editGrants(long objectId, AclEdit edit) {
+    CatalogObject edited = getObject(objectId);
+    requireRoles(edited.getOwnerId(), edit.grants());
+    if (!grants.tryDeferEdit(edited, edit)) {
+      CatalogObject object = getObject(objectId);
+      cost.countSearch(object, edit.countCycleCheckGrants(object.getAcl(), object.getOwnerId()));
+      editProperties(object, old -> old.withAcl(edit.applyTo(object.getAcl(), old.ownerId())));
+    }
   }
 
   private Acl editAcl(Acl acl, long ownerId, AclEdit edit) {
@@ -413,19 +441,6 @@ final class ObjectEditor implements CatalogObjects {
     editProperties(object, old -> old.withAcl(remaining));
   }
 
-  private void grantRole(User role, User member, boolean adminOption) {
-    RoleRights rights = RoleRights.of(this, role.id());
-    cost.countSearch(member, rights.listMemberRoles().size());
-    if (rights.isMemberOf(member.id())) {
-      throw new TrivetException(
-          SqlState.INVALID_GRANT_OPERATION,
-          "role \"%s\" is a member of role \"%s\"".formatted(role.name(), member.name()));
-    }
-    if (adminOption || member.findMembership(role.id()).isEmpty()) {
-      putObject(member.withMembership(role.id(), new User.RoleGrant(role.id(), adminOption)));
-    }
-  }
-
   private void restoreRole(User role, ObjectEdit.RestoreRole restore) {
     Map<String, String> settings = new HashMap<>(restore.settings());
     settings.putAll(role.settings());
@@ -434,20 +449,17 @@ final class ObjectEditor implements CatalogObjects {
         old -> old.comment() == null ? old.withComment(null, restore.comment()) : old);
   }
 
-  private void revokeRole(long roleId, User member, boolean onlyAdminOption) {
-    if (member.findMembership(roleId).isPresent()) {
-      putObject(
-          member.withMembership(
-              roleId, onlyAdminOption ? new User.RoleGrant(roleId, false) : null));
-    }
-  }
-
   private void editProperties(CatalogObject object, UnaryOperator<ObjectProperties> edit) {
     putObject(object.withProperties(edit.apply(object.properties())));
   }
 
   void putObject(CatalogObject object) {
     cost.countEdit(object);
+    storeObject(object);
+  }
+
+  /** Unlike {@link #putObject}, this does not count the copy. */
+  void storeObject(CatalogObject object) {
     switch (object) {
       case Database changed -> database = changed;
       case Schema schema -> database = database.replaceSchema(schema);

@@ -2,12 +2,14 @@ package dev.trivet.catalog;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,8 +31,8 @@ final class RoleRights {
   private RoleRights(CatalogObjects objects, User role) {
     this.role = role;
     database = objects.database();
-    inheritedRoles = collectRoles(objects, role, member -> !member.noInherit());
-    memberRoles = collectRoles(objects, role, _ -> true);
+    inheritedRoles = collectRoles(objects, role, member -> !member.noInherit(), User::memberships);
+    memberRoles = collectRoles(objects, role, _ -> true, User::memberships);
   }
 
   /** A {@code roleId} that {@code objects} lacks has the rights of PUBLIC. */
@@ -134,15 +136,18 @@ final class RoleRights {
     };
   }
 
-  private static Map<Long, User> collectRoles(
-      CatalogObjects objects, User first, Predicate<User> followsMemberships) {
+  static Map<Long, User> collectRoles(
+      CatalogObjects objects,
+      User first,
+      Predicate<User> followsMemberships,
+      Function<User, Collection<User.RoleGrant>> getMemberships) {
     Map<Long, User> roles = new LinkedHashMap<>();
     Deque<User> pending = new ArrayDeque<>(List.of(first));
     while (!pending.isEmpty()) {
       User member = pending.remove();
       if (roles.putIfAbsent(member.id(), member) == null && followsMemberships.test(member)) {
-        member
-            .memberships()
+        getMemberships
+            .apply(member)
             .forEach(grant -> objects.findRole(grant.roleId()).ifPresent(pending::add));
         if (member.id() == objects.database().getOwnerId()) {
           objects.findRole(ObjectIds.DATABASE_OWNER).ifPresent(pending::add);

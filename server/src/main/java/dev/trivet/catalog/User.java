@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A role, which is a user if it may log in.
@@ -143,13 +141,7 @@ public record User(
     return memberships.stream().filter(grant -> grant.roleId == roleId).findAny();
   }
 
-  /** Replaces the membership in {@code roleId}, or removes it if {@code replacement} is null. */
-  User withMembership(long roleId, @Nullable RoleGrant replacement) {
-    List<RoleGrant> grants =
-        Stream.concat(
-                memberships.stream().filter(grant -> grant.roleId != roleId),
-                Stream.ofNullable(replacement))
-            .toList();
+  User withMemberships(List<RoleGrant> grants) {
     return new User(
         name,
         id,

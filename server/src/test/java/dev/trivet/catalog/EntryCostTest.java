@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,9 +29,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EntryCostTest {
   private static final int EDIT_COUNT = 500;
   private static final long TABLE_ID = 1;
+  private static final long MEMBER_ID = 100_000;
   private static final long OWNER_ID = ObjectIds.DATABASE_OWNER;
   private static final long GRANTEE_ID = ObjectIds.READ_ALL_DATA;
-  private static final TableLayout LAYOUT =
+  static final TableLayout LAYOUT =
       TableLayout.of(
           List.of(new TableLayout.ColumnLayout("id", DataType.BIGINT, false)),
           TableLayout.Distribution.RANDOM,
@@ -98,6 +100,79 @@ class EntryCostTest {
         measureAllocatedBytes(() -> state.applyEntry(offset, 1, changes.subList(0, 2)));
     assertThat(measureAllocatedBytes(() -> state.applyEntry(offset, 1, changes)))
         .isLessThan(20 * twoChangeBytes);
+  }
+
+  /** Bug 3130. Each entry has one change for each of many roles. */
+  @ParameterizedTest
+  @ValueSource(strings = {"grant role", "revoke role", "drop role", "join", "grant", "revoke"})
+  void repeatedEditsOfOneObjectTakeLinearTime(String kind) {
+    assertThat(measureRepeatedEditBytes(kind, 2000))
+        .isLessThan(20 * measureRepeatedEditBytes(kind, 200));
+  }
+
+  private static long measureRepeatedEditBytes(String kind, int editCount) {
+    ObjectProperties properties = ObjectProperties.of(ObjectIds.PUBLIC_SCHEMA, OWNER_ID);
+    List<Change> setup =
+        new ArrayList<>(
+            List.of(
+                new Change.PutUser(User.createAdministrator("admin", ""), false),
+                createRole(MEMBER_ID),
+                new Change.CreateTable(TABLE_ID, "events", LAYOUT, properties)));
+    List<Change> changes = new ArrayList<>();
+    for (long id = MEMBER_ID + 1; id <= MEMBER_ID + editCount; id++) {
+      Change grantRole = createChange(new ObjectEdit.GrantRole(id, MEMBER_ID, false));
+      List<Acl.Grant> grants = List.of(new Acl.Grant(id, OWNER_ID, Privilege.SELECT, false));
+      Change grant =
+          createChange(new ObjectEdit.EditAcl(TABLE_ID, new AclEdit(grants, false, false)));
+      setup.addAll(
+          switch (kind) {
+            case "grant" -> List.of();
+            case "grant role" -> List.of(createRole(id));
+            case "revoke" -> List.of(createRole(id), grant);
+            default -> List.of(createRole(id), grantRole);
+          });
+      changes.addAll(
+          switch (kind) {
+            case "grant role" -> List.of(grantRole);
+            case "revoke role" ->
+                List.of(createChange(new ObjectEdit.RevokeRole(id, MEMBER_ID, false)));
+            case "drop role" -> List.of(new Change.DropUser("role_" + id));
+            case "join" ->
+                List.of(
+                    createRole(2 * id + 1),
+                    createChange(new ObjectEdit.GrantRole(MEMBER_ID, 2 * id + 1, false)));
+            case "grant" -> List.of(createRole(id), grant);
+            default ->
+                List.of(
+                    createChange(
+                        new ObjectEdit.EditAcl(TABLE_ID, new AclEdit(grants, true, false))));
+          });
+    }
+    CatalogState state = CatalogState.EMPTY.applyEntry(CatalogHistory.MIN_ID_OFFSET, 1, setup);
+    return measureAllocatedBytes(() -> state.applyEntry(CatalogHistory.MIN_ID_OFFSET, 1, changes));
+  }
+
+  /** Bug 3130. */
+  @Test
+  void labelOfManyTablesDoesNotCopyItsListForEach() {
+    List<Long> tableIds = LongStream.rangeClosed(1, 10_000).boxed().toList();
+    CatalogState state =
+        CatalogState.EMPTY.applyEntry(
+            CatalogHistory.MIN_ID_OFFSET,
+            tableIds.stream()
+                .map(id -> new Change.CreateTable(id, "table_" + id, LAYOUT))
+                .toList());
+    List<Change> unlabeled = tableIds.stream().map(id -> createLoads(id, null, id, 1)).toList();
+    List<Change> labeled = tableIds.stream().map(id -> createLoads(id, "day", id, 1)).toList();
+
+    long offset = CatalogHistory.MIN_ID_OFFSET;
+    assertThat(state.applyEntry(offset, labeled).labels().values())
+        .extracting(CatalogState.LabelCommit::tableIds)
+        .containsExactly(tableIds);
+    long addedBytes =
+        measureAllocatedBytes(() -> state.applyEntry(offset, labeled))
+            - measureAllocatedBytes(() -> state.applyEntry(offset, unlabeled));
+    assertThat(addedBytes / tableIds.size()).as("the list has 40,000 bytes").isLessThan(10_000);
   }
 
   /** Bug 3130. */
@@ -215,7 +290,12 @@ class EntryCostTest {
     return applyChange(empty, createLoads(1, loadCount));
   }
 
-  private static Change createLoads(long firstLoadId, int loadCount) {
+  static Change createLoads(long firstLoadId, int loadCount) {
+    return createLoads(TABLE_ID, null, firstLoadId, loadCount);
+  }
+
+  private static Change createLoads(
+      long tableId, @Nullable String label, long firstLoadId, int loadCount) {
     List<StoredLoad> loads =
         LongStream.range(firstLoadId, firstLoadId + loadCount)
             .mapToObj(id -> new StoredLoad(id, 1, BucketSet.of(IntStream.of(0)), 1, 1))
@@ -226,9 +306,9 @@ class EntryCostTest {
                 load ->
                     new LoadRecord(
                         load.loadId(),
-                        TABLE_ID,
+                        tableId,
                         "events",
-                        null,
+                        label,
                         "coordinator-0",
                         0,
                         false,
@@ -260,6 +340,14 @@ class EntryCostTest {
     return applyChange(
         state,
         new Change.EditObjects(LongStream.rangeClosed(1, editCount).mapToObj(createEdit).toList()));
+  }
+
+  private static Change createRole(long roleId) {
+    return new Change.PutUser(User.createRole("role_" + roleId, roleId), false);
+  }
+
+  private static Change createChange(ObjectEdit edit) {
+    return new Change.EditObjects(List.of(edit));
   }
 
   private static CatalogState applyChange(CatalogState state, Change change) {

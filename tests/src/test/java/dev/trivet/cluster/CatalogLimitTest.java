@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -192,7 +193,7 @@ class CatalogLimitTest extends ClusterFixture {
     }
   }
 
-  /** Bug 3130. Each membership copies the earlier ones of its member. */
+  /** Bug 3130. Each membership searches the chain of roles above it for a cycle. */
   @Test
   void commitThatWouldStallTheCatalogIsRefused() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(2));
@@ -208,11 +209,26 @@ class CatalogLimitTest extends ClusterFixture {
                               new Change.PutUser(
                                   User.createRole("reader_" + index, 1_000_000 + index), false))
                       .toList());
-      client.execute("CREATE ROLE auditor");
+      client.execute("CREATE ROLE auditor; CREATE ROLE intern; GRANT auditor TO intern");
+      String allRoles = joinTerms(4500, ",", "reader_%d"::formatted);
+      client.execute("GRANT %s TO auditor".formatted(allRoles));
+      client.assertRows("SELECT pg_has_role('intern', 'reader_4499', 'member')", "t");
+      client.execute("REVOKE %s FROM auditor".formatted(allRoles));
+      long _ =
+          cluster
+              .getCoordinator("coordinator-0")
+              .getCatalog()
+              .commitChanges(
+                  List.of(
+                      new Change.EditObjects(
+                          LongStream.range(1_000_000, 1_001_500)
+                              .<ObjectEdit>mapToObj(
+                                  id -> new ObjectEdit.GrantRole(id, id + 1, false))
+                              .toList())));
 
       checkFailure(
           client,
-          "GRANT %s TO auditor".formatted(joinTerms(4500, ",", "reader_%d"::formatted)),
+          "GRANT %s TO auditor".formatted(joinTerms(1500, ",", "reader_%d"::formatted)),
           "54000",
           "split it into smaller transactions");
 

@@ -30,12 +30,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Measures entries that change one object many times, or many objects with one edit. */
 final class EntryBenchmark {
   private static final int CHANGE_COUNT = 5000;
   private static final int COLUMN_COUNT = 1500;
+  private static final int WIDE_COLUMN_COUNT = 50;
   private static final int DEFAULT_ACL_COUNT = 100_000;
+  private static final int GRANTED_TABLE_COUNT = 300;
   private static final int RUN_COUNT = 3;
   private static final String TABLE_NAME = "events";
 
@@ -53,6 +56,7 @@ final class EntryBenchmark {
     measureLoadEntries(tableId);
     measureDefinitionEntries(tableId);
     measureRoleEntries(tableId);
+    measureManyTableEntries();
   }
 
   private void measureLoadEntries(long tableId) {
@@ -128,16 +132,36 @@ final class EntryBenchmark {
     commitEntry(CHANGE_COUNT, index -> new Change.PutUser(roles.get(index), false));
     long roleId = roles.getFirst().id();
     long ownerId = getTable().getOwnerId();
+    IntFunction<Change> grantRole =
+        index -> createEdit(new ObjectEdit.GrantRole(roles.get(index + 1).id(), roleId, false));
+    measureEntry("memberships of one role", CHANGE_COUNT - 1, grantRole);
+    commitEntry(CHANGE_COUNT - 1, grantRole);
     measureEntry(
-        "memberships of one role",
+        "revoked memberships",
         CHANGE_COUNT - 1,
-        index -> createEdit(new ObjectEdit.GrantRole(roles.get(index + 1).id(), roleId, false)));
+        index -> createEdit(new ObjectEdit.RevokeRole(roles.get(index + 1).id(), roleId, false)));
+    measureEntry(
+        "dropped roles of one member",
+        CHANGE_COUNT - 1,
+        index -> new Change.DropUser(roles.get(index + 1).name()));
     measureEntry(
         "grants on one table",
         CHANGE_COUNT,
         index ->
             createEdit(
                 new ObjectEdit.EditAcl(tableId, createGrant(roles.get(index).id(), ownerId))));
+    List<Long> tableIds =
+        IntStream.range(0, GRANTED_TABLE_COUNT)
+            .mapToObj(index -> builder.createTable("granted_" + index, TableShape.create(1)))
+            .toList();
+    measureEntry(
+        "grants on 300 tables",
+        GRANTED_TABLE_COUNT * GRANTED_TABLE_COUNT,
+        index ->
+            createEdit(
+                new ObjectEdit.EditAcl(
+                    tableIds.get(index % GRANTED_TABLE_COUNT),
+                    createGrant(roles.get(index / GRANTED_TABLE_COUNT).id(), ownerId))));
     ObjectProperties properties = ObjectProperties.of(ObjectIds.NONE, ownerId);
     commitEntry(
         DEFAULT_ACL_COUNT,
@@ -155,6 +179,33 @@ final class EntryBenchmark {
         "DROP OWNED, most defaults",
         1,
         _ -> createEdit(new ObjectEdit.RevokeAll(roleId, List.of())));
+  }
+
+  /** Two sizes show how the time grows. */
+  private void measureManyTableEntries() {
+    TableShape shape = TableShape.create(WIDE_COLUMN_COUNT);
+    for (int index = 0; index < CHANGE_COUNT; index++) {
+      long _ = builder.createTable("wide_" + index, shape);
+    }
+    // Their statistics are within the budgets, as are those of a restore's transaction.
+    List<Table> tables =
+        builder.getState().tables().values().stream()
+            .filter(table -> table.name().startsWith("wide_"))
+            .toList();
+    List<Integer> tableCounts = List.of(CHANGE_COUNT / 5, CHANGE_COUNT);
+    IntFunction<Change> drop = index -> new Change.DropTable(tables.get(index).id(), false);
+    tableCounts.forEach(count -> measureEntry("dropped tables", count, drop));
+    commitEntry(CHANGE_COUNT, drop);
+    List<Long> newIds = Stream.generate(builder::createId).limit(CHANGE_COUNT).toList();
+    IntFunction<Change> restore =
+        index -> {
+          Table table = tables.get(index / 2);
+          long newId = newIds.get(index / 2);
+          return index % 2 == 0
+              ? new Change.CreateTable(newId, table.name(), table.layout())
+              : builder.createLoad(newId, table.name(), null, table.statistics());
+        };
+    tableCounts.forEach(count -> measureEntry("restored tables and loads", 2 * count, restore));
   }
 
   /** Prints the time of the longest admitted prefix of the changes, to within a tenth. */
