@@ -7,6 +7,7 @@
 **Cause.** The fix of [bug 3020](bug-3020-write-reverts-concurrent-alteration.md) required the first definition only of tables that are written.
 
 **Fix.** A transaction that has created a table fails if it reads a table again, with another definition than before that creation.
+The rule of [bug 3360](bug-3360-copy-through-a-view-of-another-schema.md) has replaced this check.
 
 **Test.** Two cases of `ConcurrentDefinitionTest.refusesCommitThatReliesOnAChangedFact`.
 

@@ -7,6 +7,7 @@
 **Cause.** The second read was compared with the first only by table id.
 
 **Fix.** It is also compared by name.
+The rule of [bug 3360](bug-3360-copy-through-a-view-of-another-schema.md) has replaced this check.
 
 **Test.** One case of `ConcurrentDefinitionTest.refusesCommitThatReliesOnAChangedFact`.
 

@@ -7,6 +7,7 @@
 **Cause.** The compared names include the schema's id.
 
 **Fix.** After the creation of a table, a read also fails if `ResolvedNames` has seen its name redirected.
+The rule of [bug 3360](bug-3360-copy-through-a-view-of-another-schema.md) has replaced this check.
 
 **Test.** Two cases of `ConcurrentDefinitionTest.refusesCommitThatReliesOnAChangedFact`.
 

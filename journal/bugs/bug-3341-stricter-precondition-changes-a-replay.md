@@ -8,6 +8,6 @@
 
 **Fix.** Only the new `KnownRelation` compares the column names.
 
-**Test.** None: no cluster of an unreleased format is stored.
+**Test.** `StoredDependentsTest` applies such an entry.
 
 **Cost.** None.

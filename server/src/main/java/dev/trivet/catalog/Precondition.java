@@ -315,7 +315,7 @@ public sealed interface Precondition {
           .orElse(List.of());
     }
 
-    boolean holdsIn(CatalogState state) {
+    public boolean holdsIn(CatalogState state) {
       return state
           .findObject(objectId)
           .map(object -> RoleRights.of(state, roleId).hasPrivilege(object, privilege))

@@ -1,6 +1,5 @@
 package dev.trivet.session;
 
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Another session changes names, keys or rights while a user's transaction is open. In SQL, @ is a
@@ -99,6 +99,11 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE TABLE copy (LIKE orders) | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON orders TO @user | INSERT INTO copy TABLE orders
           CREATE TABLE @b.copy (LIKE orders) | DROP TABLE @a.orders CASCADE | INSERT INTO copy TABLE orders
           CREATE TABLE @b.copy (LIKE @a.orders) | DROP SCHEMA @a CASCADE; CREATE SCHEMA @a AUTHORIZATION @user; CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON @a.orders TO @user | INSERT INTO copy TABLE @a.orders
+          CREATE TABLE copy (LIKE archive) | CREATE TABLE @a.archive AS SELECT 5 AS price, 1 AS id; CREATE VIEW @a.whole AS TABLE @a.archive; GRANT SELECT ON whole TO @user | INSERT INTO copy TABLE whole
+          CREATE VIEW @b.whole AS TABLE archive; COMMIT; BEGIN; CREATE TABLE copy AS TABLE whole | CREATE TABLE @a.archive AS SELECT 5 AS price, 1 AS id; CREATE VIEW @a.whole AS TABLE @a.archive; GRANT SELECT ON archive TO @user | INSERT INTO copy TABLE archive
+          CREATE TEMP TABLE copy AS TABLE archive | CREATE TABLE @a.archive (price int, id int); GRANT INSERT ON archive TO @user | INSERT INTO archive TABLE copy
+          CREATE TABLE copy (LIKE archive) | CREATE TABLE @a.archive AS SELECT 5 AS price, 1 AS id; CREATE VIEW @a.whole AS TABLE @a.archive; GRANT SELECT ON whole TO @user | CREATE VIEW own AS TABLE whole; INSERT INTO copy TABLE own
+          SELECT max(id) FROM orders | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 2 AS id, 5 AS price; ALTER TABLE orders OWNER TO @user | INSERT INTO orders VALUES (2)
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           ALTER TABLE orders DROP price | ALTER SCHEMA @a RENAME TO @old | SELECT 1
@@ -148,6 +153,10 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE TABLE copy (LIKE orders); INSERT INTO copy TABLE orders | ALTER TABLE orders DROP price | SELECT 1
           TABLE order_view | ALTER TABLE orders ADD tax int | CREATE VIEW outer_view AS TABLE order_view
           TABLE order_view | ALTER TABLE orders ADD tax int | DROP VIEW order_view
+          CREATE TABLE copy AS TABLE order_view | ALTER TABLE orders ADD tax int | INSERT INTO copy TABLE order_view
+          CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO copy TABLE archive
+          CREATE TABLE @b.copy (LIKE orders) | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 2 AS id, 5 AS price; ALTER TABLE orders OWNER TO @user | INSERT INTO copy TABLE orders
+          CREATE TABLE copy (LIKE archive); TABLE orders | ALTER TABLE orders DROP price | TABLE orders
           GRANT SELECT ON order_view TO @group; COMMIT; BEGIN; REVOKE SELECT ON order_view FROM @group | ALTER TABLE orders ADD tax int | SELECT 1
           GRANT SELECT ON orders TO @group; COMMIT; BEGIN; ALTER TABLE orders RENAME TO old | GRANT SELECT ON orders TO @group WITH GRANT OPTION | SELECT 1
           ALTER TABLE orders ADD cost int; CREATE TABLE copy (LIKE orders); CREATE TABLE second (LIKE copy) | INSERT INTO archive VALUES (3) | DROP TABLE orders, copy CASCADE
@@ -250,19 +259,41 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
         CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; CREATE VIEW @a.whole AS TABLE @a.orders;
         GRANT SELECT ON @a.whole TO @user\
         """);
-    ExpectedFailure.assertBugShows(
-        3360,
-        "not to be null",
-        () -> user.assertError(addPrefix("INSERT INTO copy TABLE @a.whole; COMMIT"), "40001"));
+    user.assertError(addPrefix("INSERT INTO copy TABLE @a.whole; COMMIT"), "40001");
   }
 
   @Test
   void readsAReplacedTableAfterAnUnrelatedCreation() throws SQLException {
     executeSql(user, "BEGIN; CREATE TEMP TABLE copy AS TABLE archive; TABLE orders");
     executeSql(client, "DROP TABLE @a.orders CASCADE");
-    ExpectedFailure.assertBugShows(
-        3361, "which relation the name", () -> executeSql(user, "TABLE orders"));
+    user.assertRows("TABLE orders", "2|6");
     user.execute("ROLLBACK");
+  }
+
+  /** The larger count exceeds the states that a transaction retains. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void refusesCopyAfterTheSourceRegainsItsFirstColumns(int changeCount) throws SQLException {
+    executeSql(user, "BEGIN; TABLE orders");
+    for (int index = 0; index < changeCount; index++) {
+      executeSql(
+          client,
+          index % 2 == 0 ? "ALTER TABLE orders ADD tax int" : "ALTER TABLE orders DROP tax");
+      executeSql(user, "TABLE orders");
+    }
+    executeSql(client, "ALTER TABLE orders DROP IF EXISTS tax, DROP price, ADD tax int");
+    executeSql(user, "CREATE TABLE copy (LIKE orders)");
+    executeSql(client, "ALTER TABLE orders RENAME tax TO price");
+    user.assertError("INSERT INTO copy TABLE orders; COMMIT", "40001");
+  }
+
+  @Test
+  void refusesCopyAfterAGrantRedirectsTheSourceName() throws SQLException {
+    executeSql(
+        client, "ALTER TABLE orders DROP price, ADD tax int; REVOKE USAGE ON SCHEMA @a FROM @user");
+    executeSql(user, "BEGIN; CREATE TABLE copy (LIKE orders)");
+    executeSql(client, "GRANT USAGE ON SCHEMA @a TO @user");
+    user.assertError("INSERT INTO copy TABLE orders; COMMIT", "40001");
   }
 
   @Test

@@ -28,7 +28,7 @@ public final class ObjectChanges {
 
   /** Records that a new table copies the definition of {@code sourceId}, which it may replace. */
   public void recordDefinitionCopy(long sourceId) {
-    readSet.recordDefinitionRead(sourceId);
+    readSet.recordDefinitionCopy(sourceId);
   }
 
   /** Drops {@code relations} in their order, and returns the staged changes. */
@@ -69,6 +69,7 @@ public final class ObjectChanges {
   }
 
   public void createView(View view, boolean replace) {
+    view.dependencyIds().forEach(readSet::recordColumnRead);
     view.dependencyIds().forEach(this::requireRelation);
     readSet.requireSchemaName(view.getKey());
     if (replace) {

@@ -18,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,27 +50,18 @@ final class ReadSet {
 
   private final PrivilegeUses privilegeUses = new PrivilegeUses();
 
-  /** The tables that were read before a table was created, which may have their columns. */
-  private final Set<Long> copiedTableIds = new HashSet<>();
+  private final CopiedColumns copiedColumns = new CopiedColumns();
 
-  /** The names that were read by then. */
-  private final Set<String> copiedNames = new HashSet<>();
-
-  private boolean hasStatementCreatedTable;
   private boolean includesConcurrentRows;
   private CatalogState statementState = CatalogState.EMPTY;
 
   void beginStatement(CatalogState committedState) {
     statementState = committedState;
-    if (hasStatementCreatedTable) {
-      hasStatementCreatedTable = false;
-      copiedTableIds.addAll(firstReadDefinitions.keySet());
-      copiedNames.addAll(firstReadRelations.keySet());
-    }
+    copiedColumns.beginStatement(committedState);
   }
 
   void recordTableCreation() {
-    hasStatementCreatedTable = true;
+    copiedColumns.recordTableCreation();
   }
 
   CatalogState getStatementState() {
@@ -127,6 +117,7 @@ final class ReadSet {
   void recordReads(Collection<Long> relationIds, CatalogState visibleState) {
     // FOR SYSTEM_TIME AS OF also reads dropped tables, which visibleState lacks.
     for (long relationId : relationIds) {
+      copiedColumns.recordRead(relationId);
       firstReadVersions.putIfAbsent(relationId, statementState.version());
       resolvedNames.confirmLookups(relationId);
       Optional.ofNullable(statementState.retention().getHistory(relationId).dropped())
@@ -138,38 +129,40 @@ final class ReadSet {
     }
   }
 
+  /** Records that a new view gets columns of the relation, which a later copy may have too. */
+  void recordColumnRead(long relationId) {
+    copiedColumns.recordRead(relationId);
+  }
+
+  /** Records a LIKE of the table, which reads none of its rows. */
+  void recordDefinitionCopy(long tableId) {
+    copiedColumns.recordRead(tableId);
+    recordDefinitionRead(tableId);
+  }
+
   /** Records the committed name and definition of a relation, but not the version of its rows. */
-  void recordDefinitionRead(long relationId) {
+  private void recordDefinitionRead(long relationId) {
     statementState
         .findRelation(relationId)
         .ifPresent(
             committed -> {
-              if (!copiedNames.isEmpty()) {
-                resolvedNames.checkNotRedirected(committed.getKey());
-              }
               recordRelation(committed.getKey());
               resolvedNames.recordRead(committed, statementState);
               if (committed instanceof Table table) {
-                recordFirstRead(
-                    firstReadDefinitions,
-                    copiedTableIds,
-                    table.id(),
-                    Precondition.SameDefinition.of(table));
+                firstReadDefinitions.putIfAbsent(table.id(), Precondition.SameDefinition.of(table));
               }
             });
   }
 
-  /** Rows with other columns than an earlier copy's would be stored in the wrong ones. */
-  private <K> void recordFirstRead(
-      Map<K, Precondition> firstReads, Set<K> copiedKeys, K key, Precondition current) {
-    Precondition first = firstReads.computeIfAbsent(key, _ -> current);
-    if (copiedKeys.contains(key) && !first.equals(current)) {
-      preconditions.add(first);
-    }
-  }
-
   void recordLookup(NameLookup lookup) {
     resolvedNames.recordLookup(lookup, statementState);
+    copiedColumns.recordLookup(lookup);
+  }
+
+  /** Requires that a table to load has not replaced one from which its new rows may derive. */
+  void requireLoadTarget(long tableId) {
+    copiedColumns.checkColumns(tableId);
+    findCommittedKey(tableId).map(firstReadRelations::get).ifPresent(preconditions::add);
   }
 
   boolean readsOnlyCommittedRows(Collection<Long> relationIds, CatalogState visibleState) {
@@ -180,8 +173,7 @@ final class ReadSet {
   }
 
   private void recordRelation(String name) {
-    recordFirstRead(
-        firstReadRelations, copiedNames, name, Precondition.KnownRelation.of(statementState, name));
+    firstReadRelations.putIfAbsent(name, Precondition.KnownRelation.of(statementState, name));
     findSchema(name)
         .ifPresent(
             schema ->

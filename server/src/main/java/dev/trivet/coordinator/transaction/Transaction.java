@@ -247,7 +247,8 @@ public final class Transaction implements AutoCloseable {
    */
   public Load beginLoad(long tableId, @Nullable String label) {
     transactions.applyBackpressure(tableId);
-    Optional<Precondition> boundDefinition = getReadSet().requireDefinition(tableId);
+    getReadSet().requireLoadTarget(tableId);
+    Optional<Precondition> boundDefinition = readSet.requireDefinition(tableId);
     try (CatalogSnapshot snapshot =
         openSnapshot(state -> boundDefinition.ifPresent(bound -> bound.checkState(state)))) {
       if (label != null) {
