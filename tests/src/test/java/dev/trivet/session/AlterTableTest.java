@@ -4,6 +4,8 @@ import dev.trivet.pgwire.SqlClient;
 import dev.trivet.pgwire.SqlClientTestBase;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -178,6 +180,20 @@ class AlterTableTest extends SqlClientTestBase {
         "SELECT distribution_key, sort_column FROM system.tables WHERE table_name = '@'",
         "note|amount");
     assertError("INSERT INTO @ VALUES (1)", "23502");
+  }
+
+  /** A staging of each action would apply all earlier ones again, which takes cubic time. */
+  @Test
+  void addsHundredsOfColumnsInOneStatement() throws SQLException {
+    executeSql("CREATE VIEW @_all AS TABLE @");
+    executeSql(
+        IntStream.range(0, 1500)
+            .mapToObj("ADD c%d int"::formatted)
+            .collect(
+                Collectors.joining(
+                    ", ", "SET LOCAL statement_timeout = '2min'; ALTER TABLE @ ", "")));
+    assertRows("TABLE @_all", "1|a|2024-01-02|10");
+    assertRows("SELECT id, c1499 FROM @", "1|null");
   }
 
   private void assertRows(String sql, String... expected) {

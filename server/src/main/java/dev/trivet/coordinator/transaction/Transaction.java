@@ -188,19 +188,21 @@ public final class Transaction implements AutoCloseable {
     stageChange(new Change.TruncateTable(tableId));
   }
 
-  /** Stages a change of the table's definition. The caller adapts the views that read the table. */
-  public void alterTable(long tableId, Change change) {
+  /** Stages changes of the table's definition. The caller adapts the views that read the table. */
+  public void alterTable(long tableId, List<Change> changes) {
     getReadSet().requireDefinition(tableId);
     readSet.findCommittedKey(tableId).ifPresent(readSet::requireRelationAndDependents);
-    if (change instanceof Change.DropColumn || change instanceof Change.RenameColumn) {
-      // This transaction may have copied the column, but not its values in rows committed since.
-      readSet.requireRows(tableId);
-    }
-    if (change instanceof Change.DropColumn || change instanceof Change.RedefineTable) {
-      readSet.requireReferences(tableId);
-    }
-    if (change instanceof Change.RedefineTable redefine) {
-      readSet.requireReferencedTables(tableId, redefine.constraints());
+    for (Change change : changes) {
+      if (change instanceof Change.DropColumn || change instanceof Change.RenameColumn) {
+        // This transaction may have copied the column, but not its values in rows committed since.
+        readSet.requireRows(tableId);
+      }
+      if (change instanceof Change.DropColumn || change instanceof Change.RedefineTable) {
+        readSet.requireReferences(tableId);
+      }
+      if (change instanceof Change.RedefineTable redefine) {
+        readSet.requireReferencedTables(tableId, redefine.constraints());
+      }
     }
     if (loads.stream()
         .anyMatch(load -> !load.isStaged() && load.getRecord().tableId() == tableId)) {
@@ -208,7 +210,7 @@ public final class Transaction implements AutoCloseable {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "cannot alter a table before trivet.finish_load ends its load");
     }
-    stageChange(change);
+    stageChanges(changes);
   }
 
   /** Conflicts as a drop does, because a copy of the table may take its name. */
@@ -216,7 +218,7 @@ public final class Transaction implements AutoCloseable {
     getReadSet().requireRows(tableId);
     readSet.requireGrants(tableId);
     requireReadRelation(schemaId, newName);
-    alterTable(tableId, new Change.RenameTable(tableId, schemaId, newName));
+    alterTable(tableId, List.of(new Change.RenameTable(tableId, schemaId, newName)));
   }
 
   /**

@@ -66,6 +66,9 @@ public final class TableAlteration {
   /** Each RedefineTable has the whole definition, so consecutive ones are staged as one. */
   private boolean hasUnstagedDefinition;
 
+  /** Staged together, because each staging applies all of the transaction's changes again. */
+  private final List<Change> pendingChanges = new ArrayList<>();
+
   /** Its snapshot has the statement's changes so far. */
   private DefinitionContext context;
 
@@ -81,6 +84,7 @@ public final class TableAlteration {
   public RowWork applyAlterations(List<Alteration> alterations) {
     alterations.forEach(this::applyAlteration);
     stageDefinition();
+    flushChanges();
     Table table = getTable();
     if (!retypedNames.isEmpty()) {
       checkRetypedColumns(table);
@@ -279,6 +283,7 @@ public final class TableAlteration {
       if (!drop.cascade()) {
         throw createViewError("drop column \"%s\" of".formatted(drop.name()), table, view);
       }
+      flushChanges();
       context
           .getSnapshot()
           .getState()
@@ -326,8 +331,7 @@ public final class TableAlteration {
     if (hasUnstagedDefinition) {
       hasUnstagedDefinition = false;
       Table table = getTable();
-      transaction.alterTable(
-          tableId, new Change.RedefineTable(tableId, table.layout(), table.getConstraints()));
+      pendingChanges.add(new Change.RedefineTable(tableId, table.layout(), table.getConstraints()));
     }
   }
 
@@ -336,8 +340,15 @@ public final class TableAlteration {
     if (!(change instanceof Change.AddColumn)) {
       stageDefinition();
     }
-    transaction.alterTable(tableId, change);
+    pendingChanges.add(change);
     applyChange(change);
+  }
+
+  private void flushChanges() {
+    if (!pendingChanges.isEmpty()) {
+      transaction.alterTable(tableId, List.copyOf(pendingChanges));
+      pendingChanges.clear();
+    }
   }
 
   private Table getTable() {
@@ -350,8 +361,9 @@ public final class TableAlteration {
 
   private void editReaders(ObjectEdit edit) {
     if (!findReaders(getTable()).isEmpty()) {
-      transaction.getObjectChanges().editObjects(List.of(edit));
-      applyChange(new Change.EditObjects(List.of(edit)));
+      Change change = new Change.EditObjects(List.of(edit));
+      pendingChanges.add(change);
+      applyChange(change);
     }
   }
 
