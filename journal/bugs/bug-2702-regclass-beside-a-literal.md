@@ -8,7 +8,7 @@
 **Cause.** A conditional was an object identifier only if all its branches were. A cast from an OID was a plain text.
 
 **Fix.** An integer constant takes the type of the other branches. `ObjectIdentifiers` records a cast from an OID, and gives a literal or an
-identifier that is compared with it the same spelling. A literal that names no relation matches nothing, where PostgreSQL raises an error.
+identifier that is compared with it the same spelling. [Bug 3501](bug-3501-regclass-beside-an-unknown-name.md) covers a literal that names no relation.
 
 **Test.** `object_identifiers.txt`, which also runs in PostgreSQL.
 

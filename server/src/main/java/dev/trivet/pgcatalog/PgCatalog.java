@@ -109,8 +109,9 @@ public record PgCatalog(CatalogSource source) implements VirtualTables {
   }
 
   @Override
-  public Optional<String> normalizeRelationName(String name) {
-    return new RelationOids(source, new ObjectListing(source)).normalizeName(name);
+  public Optional<String> normalizeRelationName(String name, boolean requiresRelation) {
+    return new RelationOids(source, new ObjectListing(source))
+        .normalizeName(name, requiresRelation);
   }
 
   @Override

@@ -92,11 +92,11 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
   }
 
   /** Returns what {@code regclassout} gives for the relation {@code text}, if that exists. */
-  Optional<String> normalizeName(String text) {
+  Optional<String> normalizeName(String text, boolean requiresRelation) {
     Optional<String> key =
         text.matches("\\d+|-")
             ? Optional.of(text)
-            : findOid(SqlParser.parseQualifiedName(text), false).map(String::valueOf);
+            : findOid(SqlParser.parseQualifiedName(text), requiresRelation).map(String::valueOf);
     return key.flatMap(this::findName);
   }
 

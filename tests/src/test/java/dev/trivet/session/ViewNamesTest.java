@@ -50,6 +50,17 @@ class ViewNamesTest extends SqlClientTestBase {
     assertThat(getDefinition()).isEqualTo(expectedText);
   }
 
+  @Test
+  void viewComparesARegclassWithADroppedName() throws SQLException {
+    client.execute(
+        """
+        CREATE TEMP TABLE items (a int); CREATE TEMP TABLE kept (a int);
+        CREATE TEMP VIEW reader AS SELECT relname FROM pg_class WHERE oid::regclass IN ('items', 'kept');
+        DROP TABLE items\
+        """);
+    client.assertRows("TABLE reader", "kept");
+  }
+
   private String getDefinition() {
     return client.selectRows("SELECT pg_get_viewdef('reader'::regclass)").getFirst();
   }

@@ -148,8 +148,14 @@ final class ObjectIdentifiers {
     }
     if (function.equals("regclassin") || text.equals("-")) {
       // A lookup for each name of a long list would exceed the limit on tables.
+      // A view does not depend on this relation, so it must stay readable without it.
+      boolean requiresRelation = context.findCurrentView().isEmpty();
       String name =
-          context.getSession().getVirtualTables().normalizeRelationName(text).orElse(text);
+          context
+              .getSession()
+              .getVirtualTables()
+              .normalizeRelationName(text, requiresRelation)
+              .orElse(text);
       return recordFunction(Expression.Constant.ofString(DataType.TEXT, name), function);
     }
     return recordFunction(convertToName(bindCall(function, literal)), function);

@@ -51,8 +51,11 @@ public interface VirtualTables {
     return Optional.empty();
   }
 
-  /** Returns the text of the {@code regclass} that {@code name} denotes, if it denotes one. */
-  default Optional<String> normalizeRelationName(String name) {
+  /**
+   * Returns the text of the {@code regclass} that {@code name} denotes, if it denotes one. With
+   * {@code requiresRelation}, it throws where a cast of the name would.
+   */
+  default Optional<String> normalizeRelationName(String name, boolean requiresRelation) {
     return Optional.empty();
   }
 
