@@ -22,6 +22,9 @@ final class RaftSettings {
   /** A cold or busy follower must be able to store one request within its timeout. */
   private static final int MAX_ENTRIES_PER_APPEND = 32;
 
+  /** The length and the checksum of an entry in a segment. */
+  private static final int SEGMENT_BYTES_PER_ENTRY = 8;
+
   private RaftSettings() {}
 
   static RaftProperties createProperties(Path directory, Duration electionTimeout) {
@@ -62,7 +65,10 @@ final class RaftSettings {
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, MAX_ENTRIES_PER_APPEND);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, MAX_FRAMED_ENTRY_SIZE);
+    // A full buffer would be written before SyncedIndexFile has followed a truncation.
     RaftServerConfigKeys.Log.setWriteBufferSize(
-        properties, SizeInBytes.valueOf(MAX_FRAMED_ENTRY_SIZE.getSize() + 8));
+        properties,
+        SizeInBytes.valueOf(
+            MAX_FRAMED_ENTRY_SIZE.getSize() + SEGMENT_BYTES_PER_ENTRY * MAX_ENTRIES_PER_APPEND));
   }
 }

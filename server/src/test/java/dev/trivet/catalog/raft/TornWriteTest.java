@@ -8,15 +8,18 @@ import dev.trivet.catalog.Change;
 import dev.trivet.catalog.View;
 import dev.trivet.catalog.raft.RaftRpc.Operation;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.disk.DiskFault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
@@ -118,21 +121,57 @@ class TornWriteTest extends FollowerFixture {
     assertThat(new SyncedIndexFile(disk).readIndex()).hasValue(1);
   }
 
+  /** Bug 3520. The state machine's flush lowers the synced index, so no entry may precede it. */
+  @Test
+  void largestAppendIsNotWrittenBeforeTheSyncedIndexIsLowered() throws IOException {
+    appendEntries(1);
+    startFollower();
+    AppendEntriesRequestProto.Builder request = createAppend(2, 1);
+    request.addEntries(request.getEntries(0).toBuilder().setIndex(2));
+    int remainingBytes =
+        RaftSettings.MAX_FRAMED_ENTRY_SIZE.getSizeInt()
+            - 2 * request.getEntries(0).getSerializedSize();
+    int framingBytes = createViewEntry(2, 3, 1 << 22).getSerializedSize() - (1 << 22);
+    request.addEntries(createViewEntry(2, 3, remainingBytes - framingBytes));
+    assertThat(request.getEntries(2).getSerializedSize()).isEqualTo(remainingBytes);
+
+    disk.setFault(DiskFault.STALLED);
+    CompletableFuture<byte[]> reply = sendMessage(Operation.APPEND, request);
+    try {
+      waitUntil(TornWriteTest::isFlushing);
+      assertThat(new LogDirectory(disk).scanIntactEntries())
+          .containsExactly(TermIndex.valueOf(1, 0));
+    } finally {
+      disk.setFault(DiskFault.NONE);
+    }
+    assertThat(isAcknowledged(reply)).isTrue();
+  }
+
+  private static boolean isFlushing() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.toString().contains("CatalogStateMachine.flush("));
+  }
+
+  private static LogEntryProto createViewEntry(long term, long index, int textLength) {
+    View view = new View("wide", "x".repeat(textLength), List.of(), List.of());
+    byte[] data = StoredFormat.encode(new Change.CreateView(view, true));
+    return LogEntryProto.newBuilder()
+        .setTerm(term)
+        .setIndex(index)
+        .setStateMachineLogEntry(
+            StateMachineLogEntryProto.newBuilder()
+                .setClientId(ClientId.randomId().toByteString())
+                .setLogData(ByteString.copyFrom(data)))
+        .build();
+  }
+
   /** Appends entries of over one sector each after entry 0, and stops the follower. */
   private void appendEntries(long term) throws IOException {
     earlierIndexBytes = disk.readFile(SyncedIndexFile.FILE_NAME, new IoAccount());
     AppendEntriesRequestProto.Builder request = createAppend(term, 1).clearEntries();
-    View view = new View("wide", "x".repeat(SECTOR_BYTES), List.of(), List.of());
     for (int index = 1; index <= ENTRY_COUNT; index++) {
-      byte[] data = StoredFormat.encode(new Change.CreateView(view, true));
-      request.addEntries(
-          LogEntryProto.newBuilder()
-              .setTerm(term)
-              .setIndex(index)
-              .setStateMachineLogEntry(
-                  StateMachineLogEntryProto.newBuilder()
-                      .setClientId(ClientId.randomId().toByteString())
-                      .setLogData(ByteString.copyFrom(data))));
+      request.addEntries(createViewEntry(term, index, SECTOR_BYTES));
     }
     assertThat(isAcknowledged(sendMessage(Operation.APPEND, request))).isTrue();
     stopFollower();
