@@ -57,6 +57,7 @@ public final class CoordinatorLease implements AutoCloseable {
   private final LongSupplier getEpochMillis;
   private final long durationNanos;
   private final long maxJumpNanos;
+  private final long dialTimeoutNanos;
   private final PeriodicTask renewals;
   private final Map<String, CompletableFuture<Boolean>> pendingPings = new ConcurrentHashMap<>();
   private final Map<String, Long> grantStartNanos = new HashMap<>();
@@ -89,6 +90,7 @@ public final class CoordinatorLease implements AutoCloseable {
     this.getEpochMillis = getEpochMillis;
     durationNanos = getDuration(timing).toNanos();
     maxJumpNanos = timing.heartbeatInterval().toNanos() / 2;
+    dialTimeoutNanos = timing.failureTimeout().toNanos();
     expiryNanos = getNanoTime.getAsLong();
     resumeNanos = expiryNanos - durationNanos;
     epochOffsetNanos = TimeUnit.MILLISECONDS.toNanos(getEpochMillis.getAsLong()) - expiryNanos;
@@ -142,7 +144,8 @@ public final class CoordinatorLease implements AutoCloseable {
   }
 
   /**
-   * Has no timeout, since slow nodes are no failure. A ping ends when its node is declared failed.
+   * Has no timeout for connected nodes, since slow ones are no failure. A ping ends when its node
+   * is declared failed.
    */
   private void awaitLease() {
     boolean isViewStable = false;
@@ -170,15 +173,27 @@ public final class CoordinatorLease implements AutoCloseable {
     }
   }
 
-  /** Returns the nodes that have answered once the lease is held or all pings have ended. */
+  /**
+   * Returns the nodes that have answered once the lease is held or all pings have ended. A frozen
+   * node accepts a dial and fails only the handshake's long timeout, so a node without a connection
+   * gets only {@link #dialTimeoutNanos}.
+   */
   private Set<String> pingUntilHeld(List<String> workerIds) {
     Map<String, CompletableFuture<Boolean>> pings = new HashMap<>();
     Stream.concat(peerIds.stream(), workerIds.stream()).forEach(id -> pings.put(id, pingNode(id)));
     List<CompletableFuture<Void>> allPings =
         List.of(CompletableFuture.allOf(pings.values().toArray(CompletableFuture[]::new)));
+    long startNanos = getNanoTime.getAsLong();
     boolean hasEnded = false;
     while (!hasEnded && !isHeld()) {
-      hasEnded = Futures.awaitQuietly(allPings, POLL_INTERVAL);
+      hasEnded =
+          Futures.awaitQuietly(allPings, POLL_INTERVAL)
+              || (getNanoTime.getAsLong() - startNanos >= dialTimeoutNanos
+                  && pings.entrySet().stream()
+                      .allMatch(
+                          ping ->
+                              ping.getValue().isDone()
+                                  || transport.getPeerIncarnation(ping.getKey()) == 0));
     }
     pings.values().removeIf(ping -> !ping.getNow(false));
     return pings.keySet();

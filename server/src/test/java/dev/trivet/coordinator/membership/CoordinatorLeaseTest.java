@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.Placement;
+import dev.trivet.io.Futures;
 import dev.trivet.io.network.Transport;
 import dev.trivet.io.network.TransportConfig;
 import dev.trivet.node.NodeAddress;
@@ -13,6 +14,10 @@ import dev.trivet.node.NodeMessages.Heartbeat;
 import dev.trivet.node.NodeMessages.HeartbeatReply;
 import dev.trivet.node.NodeMessages.Ping;
 import dev.trivet.node.NodeMessages.WorkerDescription;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -205,6 +210,26 @@ class CoordinatorLeaseTest {
       lease.createSnapshotCheck().run();
 
       assertThat(pingCount).hasValue(6);
+    }
+  }
+
+  /** Bug 3521. Like a frozen process, the socket completes a dial and sends nothing. */
+  @Test
+  void refusalDoesNotAwaitTheHandshakeOfAFrozenNode() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        CoordinatorLease lease = openLease(1)) {
+      transport.setAddress("worker-0", (InetSocketAddress) frozen.getLocalSocketAddress());
+      CompletableFuture<Boolean> otherPing = transport.call("worker-0", new Ping());
+
+      CompletableFuture<Void> refusal =
+          CompletableFuture.runAsync(() -> assertNoLease(lease), Thread::startVirtualThread);
+      while (!Futures.awaitQuietly(List.of(refusal), Duration.ofMillis(10))
+          && !otherPing.isDone()) {
+        advanceSeconds(1);
+      }
+
+      assertThat(refusal).isCompleted();
+      assertThat(otherPing).isNotDone();
     }
   }
 
