@@ -94,6 +94,7 @@ public final class Coordinator implements AutoCloseable {
         quorum -> lease.createSnapshotCheck(() -> node.getFence().isAnyReplaced(quorum)));
     node.addService(new LeaderIsolationMonitor(node, catalog, membership));
     node.addService(new LeaderLinkMonitor(node, catalog, membership));
+    LoginGuard.registerHandlers(transport, catalog);
     DiskRecordService.registerHandlers(transport, node.getDisks().getFirst(), catalog);
     node.addService(new LegacyDirectoryVerifier(node, catalog, membership));
     FailureDiagnoser diagnoser = new FailureDiagnoser(node, membership);

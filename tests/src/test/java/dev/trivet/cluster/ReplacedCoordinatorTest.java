@@ -18,7 +18,6 @@ import dev.trivet.io.network.Transport;
 import dev.trivet.io.network.TransportConfig;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.Ping;
-import dev.trivet.session.LoginGuard;
 import dev.trivet.storage.file.RecordFiles;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -290,8 +289,7 @@ class ReplacedCoordinatorTest extends LoadFixture {
     try (CatalogSnapshot snapshot = openSnapshot(COORDINATOR)) {
       assertFails(SqlState.CANNOT_CONNECT_NOW, "no lease", () -> snapshot.getTableVersion(tableId));
     }
-    LoginGuard.allowLogin(
-        cluster.getNode(COORDINATOR).getDisks().getFirst(), InProcessCluster.USER, Long.MAX_VALUE);
+    LoginExemptions.allowLogin(cluster, COORDINATOR, InProcessCluster.USER, Long.MAX_VALUE);
     for (String sql :
         List.of("TABLE information_schema.tables", "CREATE USER late", "DROP TABLE t")) {
       try (Connection connection = cluster.connect(COORDINATOR)) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.benchmark.Jdbc;
-import dev.trivet.io.disk.Disk;
+import dev.trivet.io.Futures;
 import dev.trivet.node.NodeConfig.Timing;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.session.LoginGuard;
@@ -89,8 +89,7 @@ class ReplacedPairTest extends LoadFixture {
   void exemptionOfAScraperKeepsNoSessionWorking() throws Exception {
     startCluster(OPTIONS);
     executeSql(cluster, "CREATE USER scraper PASSWORD 'secret-password'");
-    LoginGuard.allowLogin(
-        cluster.getNode(COORDINATOR).getDisks().getFirst(), "scraper", Long.MAX_VALUE);
+    LoginExemptions.allowLogin(cluster, COORDINATOR, "scraper", Long.MAX_VALUE);
     try (SqlClient client = SqlClient.connectAs(cluster, 0, "scraper", "secret-password")) {
       copySurvivors();
       try (InProcessCluster successors = startSuccessors(OPTIONS)) {
@@ -101,20 +100,46 @@ class ReplacedPairTest extends LoadFixture {
     }
   }
 
+  /** Bug 3522. */
+  @Test
+  void exemptionDoesNotPassToALaterUserOfTheName() throws Exception {
+    startCluster(InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
+    String creation = "CREATE USER operator SUPERUSER PASSWORD 'secret-password'";
+    executeSql(cluster, creation);
+    LoginExemptions.allowLogin(cluster, COORDINATOR, "operator", Long.MAX_VALUE);
+    executeSql(cluster, "DROP USER operator");
+    executeSql(cluster, creation);
+
+    List.of("coordinator-2", "worker-0", "worker-1").forEach(cluster::killNode);
+
+    InProcessCluster.waitUntil(
+        "the login is refused",
+        () ->
+            String.valueOf(catchThrowable(() -> openAndCloseSession("operator")))
+                .contains("run \"trivet allow-login\""));
+    assertThatThrownBy(
+            () ->
+                Futures.await(
+                    cluster
+                        .getNode("coordinator-1")
+                        .getTransport()
+                        .call(COORDINATOR, new LoginGuard.GetUserId("Operator"))))
+        .hasMessageContaining("user \"Operator\" does not exist");
+  }
+
   @Test
   void allowedSuperuserRegainsTheLeaseByRetiringWorkers() throws Exception {
     startCluster(InProcessOptions.ofWorkers(4).withCoordinatorCount(3));
     executeSql(cluster, "CREATE USER operator SUPERUSER PASSWORD 'secret-password'");
-    Disk disk = cluster.getNode(COORDINATOR).getDisks().getFirst();
     List.of("coordinator-2", "worker-2", "worker-3").forEach(cluster::killNode);
-    LoginGuard.allowLogin(disk, "operator", 1);
+    LoginExemptions.allowLogin(cluster, COORDINATOR, "operator", 1);
     InProcessCluster.waitUntil(
         "the login is refused",
         () ->
             String.valueOf(catchThrowable(() -> openAndCloseSession("operator")))
                 .contains("run \"trivet allow-login\""));
 
-    LoginGuard.allowLogin(disk, "operator", Long.MAX_VALUE);
+    LoginExemptions.allowLogin(cluster, COORDINATOR, "operator", Long.MAX_VALUE);
 
     assertThatThrownBy(() -> cluster.connect(COORDINATOR)).hasMessageContaining("no lease");
     assertThatThrownBy(() -> SqlClient.connectAs(cluster, 0, "operator", "wrong"))

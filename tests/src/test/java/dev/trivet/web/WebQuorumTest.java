@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
+import dev.trivet.cluster.LoginExemptions;
 import dev.trivet.coordinator.transaction.CommitRecorder;
 import dev.trivet.io.network.NetworkFault;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.server.Coordinator;
-import dev.trivet.session.LoginGuard;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -111,8 +111,7 @@ class WebQuorumTest {
       assertThat(web.sendRequest("GET", "/metrics", "scraper:secret").body())
           .contains("trivet_quorum 0.0");
       assertThat(readSamples(web, "dropped")).containsExactly("trivet_quorum 0.0");
-      LoginGuard.allowLogin(
-          cluster.getNode("coordinator-1").getDisks().getFirst(), "scraper", Long.MAX_VALUE);
+      LoginExemptions.allowLogin(cluster, "coordinator-1", "scraper", Long.MAX_VALUE);
       assertThat(readSamples(web, "scraper")).anyMatch(line -> line.startsWith("trivet_sessions"));
       assertThat(readSamples(web, "dropped")).containsExactly("trivet_quorum 0.0");
       assertThat(web.getStatusCode("/metrics", "scraper:wrong")).isEqualTo(401);
