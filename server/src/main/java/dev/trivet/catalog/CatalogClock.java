@@ -30,4 +30,12 @@ public interface CatalogClock {
   default long getRetentionMicros(Duration period) {
     return getRetentionMicros();
   }
+
+  /**
+   * Like {@link #getRetentionMicros(Duration)}, but also ignores what may be a step from before the
+   * start of this process, by the commit times in {@code retention}.
+   */
+  default long getRetentionMicros(Duration period, Retention retention) {
+    return getRetentionMicros(period);
+  }
 }

@@ -154,6 +154,7 @@ final class CatalogEditor {
           objects.restoreTable(retention.undropTable(undrop).withRowsVersion(version), undrop);
       case Change.WithdrawLabel withdrawal -> retention.withdrawLabel(withdrawal);
       case Change.ReleaseHistory release -> retention.releaseHistory(release);
+      case Change.MarkFutureCommits mark -> retention.markFutureCommits(mark);
       case Change.DropTable drop -> dropTable(getTable(tables, drop.tableId()), drop.cascade());
       case Change.TruncateTable truncate -> truncateTable(getTable(tables, truncate.tableId()));
       case Change.CreateView create -> objects.createView(create.view(), create.replace());

@@ -78,6 +78,9 @@ public sealed interface Change {
   /** Gives up the times before {@code untilMicros}, and later ones of some tables. */
   record ReleaseHistory(long untilMicros, Map<Long, Long> untilMicrosByTable) implements Change {}
 
+  /** Records that the commit times from {@code clockMicros} on were ahead of the clocks. */
+  record MarkFutureCommits(long clockMicros) implements Change {}
+
   record TruncateTable(long tableId) implements Change {}
 
   record CreateView(View view, boolean replace) implements Change {}

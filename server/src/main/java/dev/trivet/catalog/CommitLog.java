@@ -54,7 +54,7 @@ public record CommitLog(Bytes entries) {
         new Bytes(Arrays.copyOfRange(data, countEntriesUntil(micros) * ENTRY_BYTES, data.length)));
   }
 
-  private int countEntriesUntil(long micros) {
+  int countEntriesUntil(long micros) {
     int low = 0;
     int high = getEntryCount();
     while (low < high) {

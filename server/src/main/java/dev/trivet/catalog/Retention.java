@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -20,11 +21,17 @@ import java.util.stream.Stream;
  * @param startMicros the times before it are released
  * @param histories by table id. A table without one has not changed since {@code startMicros}.
  */
-public record Retention(long commitMicros, long startMicros, Map<Long, TableHistory> histories) {
-  public static final Retention NONE = new Retention(0, 0, Map.of());
+public record Retention(
+    long commitMicros,
+    long startMicros,
+    Map<Long, TableHistory> histories,
+    ClockAnomalies anomalies) {
+  public static final Retention NONE = new Retention(0, 0, Map.of(), ClockAnomalies.NONE);
 
   public Retention {
     histories = IndexedMap.copyOf(histories, Indexer.HISTORIES);
+    // Snapshots of format 6 have none.
+    anomalies = Objects.requireNonNullElse(anomalies, ClockAnomalies.NONE);
   }
 
   /** Returns whether changes of {@code table} are recorded. */
@@ -45,6 +52,19 @@ public record Retention(long commitMicros, long startMicros, Map<Long, TableHist
 
   public static Instant toInstant(long micros) {
     return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+
+  /**
+   * Returns {@code nowMicros} without the recent gaps in the commit times from before the last
+   * {@code uptimeMicros}, so that a start with a wrong clock shortens no retention of {@code
+   * periodMicros}.
+   */
+  public long removeUnobservedGaps(long nowMicros, long uptimeMicros, long periodMicros) {
+    return commitMicros == RetentionEditor.NO_TIME
+        ? nowMicros
+        : nowMicros
+            - anomalies.sumUnobservedGaps(
+                commitMicros, nowMicros - uptimeMicros, nowMicros, periodMicros);
   }
 
   public TableHistory getHistory(long tableId) {
@@ -108,6 +128,6 @@ public record Retention(long commitMicros, long startMicros, Map<Long, TableHist
   public Retention mapStoredLoads(UnaryOperator<StoredLoad> mapper) {
     Map<Long, TableHistory> mapped = new HashMap<>(histories);
     mapped.replaceAll((_, history) -> history.mapStoredLoads(mapper));
-    return new Retention(commitMicros, startMicros, mapped);
+    return new Retention(commitMicros, startMicros, mapped, anomalies);
   }
 }

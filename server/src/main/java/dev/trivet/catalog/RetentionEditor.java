@@ -19,6 +19,7 @@ final class RetentionEditor {
   private final WorkingMap<Long, TableHistory> histories;
   private final Map<Long, HistoryEditor> editors = new HashMap<>();
   private long startMicros;
+  private ClockAnomalies anomalies;
   private int dropCount;
 
   RetentionEditor(Retention retention, CatalogObjects objects, long clockMicros) {
@@ -29,6 +30,10 @@ final class RetentionEditor {
     initial = retention;
     histories = new WorkingMap<>(retention.histories(), Indexer.HISTORIES);
     startMicros = retention.startMicros();
+    anomalies =
+        hasTimes
+            ? retention.anomalies().addEntry(retention.commitMicros(), clockMicros)
+            : retention.anomalies();
   }
 
   /** Returns the editor of the table's history. It has no effect if the table keeps none. */
@@ -97,12 +102,24 @@ final class RetentionEditor {
     }
   }
 
+  void markFutureCommits(Change.MarkFutureCommits mark) {
+    if (mark.clockMicros() < commitMicros) {
+      anomalies =
+          anomalies.addFutureRange(new TableHistory.TimeRange(mark.clockMicros(), commitMicros));
+    }
+  }
+
   Retention buildRetention() {
     if (!keepsHistories()) {
-      return new Retention(commitMicros, commitMicros, Map.of());
+      return new Retention(
+          commitMicros, commitMicros, Map.of(), anomalies.releaseUntil(commitMicros));
     }
     finishEditors();
-    return new Retention(commitMicros, startMicros, histories.getContents().limitStatistics());
+    return new Retention(
+        commitMicros,
+        startMicros,
+        histories.getContents().limitStatistics(),
+        anomalies.releaseUntil(startMicros));
   }
 
   /** Returns whether the result of {@link #buildRetention} has fewer loads than before. */

@@ -116,6 +116,20 @@ public record TableHistory(
         Stream.ofNullable(dropped).mapToLong(DroppedTable::dropMicros));
   }
 
+  /** Returns the time of the first change of the table's rows or existence after {@code micros}. */
+  public OptionalLong findNextChangeMicros(long micros) {
+    return Stream.of(
+            streamRemovalMicros(),
+            IntStream.range(commits.countEntriesUntil(micros), commits.getEntryCount())
+                .limit(1)
+                .mapToLong(commits::getMicros),
+            absences.stream()
+                .flatMapToLong(range -> LongStream.of(range.firstMicros, range.lastMicros + 1)))
+        .flatMapToLong(Function.identity())
+        .filter(changeMicros -> changeMicros > micros)
+        .min();
+  }
+
   public boolean existedAt(long micros) {
     return (dropped == null || micros < dropped.dropMicros) && findExistingMicros(micros) == micros;
   }

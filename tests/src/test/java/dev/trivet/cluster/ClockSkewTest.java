@@ -2,6 +2,7 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.catalog.CatalogClock;
 import dev.trivet.columnar.TrivetException;
@@ -166,6 +167,61 @@ class ClockSkewTest extends LoadFixture {
     assertThat(selectRows(COORDINATOR, "TABLE sales")).containsExactly("1");
   }
 
+  /** Bug 2471. */
+  @ParameterizedTest
+  @ValueSource(strings = {"step", "start", "step and restart", "two starts"})
+  void clocksThatAreAheadTogetherExpireNothing(String fault) throws SQLException {
+    startClusterWithTables(3);
+    executeSql(COORDINATOR, "INSERT INTO sales VALUES (1); DROP TABLE sales");
+    assertThat(countHistoryRows(COORDINATOR)).isEqualTo("1");
+
+    if (fault.startsWith("step")) {
+      stepAllClocks(Duration.ofDays(100));
+      executeSql(COORDINATOR, "CREATE TABLE other (id int)");
+    }
+    if (fault.contains("start")) {
+      restartCoordinators(Duration.ofDays(100));
+    }
+    if (fault.equals("two starts")) {
+      executeSql(COORDINATOR, "CREATE TABLE other (id int)");
+      restartCoordinators(Duration.ofDays(200));
+    }
+    stepAllClocks(getSkew(COORDINATOR));
+    waitForMaintenanceRounds();
+
+    assertThat(countHistoryRows(COORDINATOR)).isEqualTo("1");
+    executeSql(COORDINATOR, "UNDROP TABLE sales");
+    assertThat(selectRows(COORDINATOR, "TABLE sales")).containsExactly("1");
+  }
+
+  /** Bug 2471. */
+  @Test
+  void readOfThePastOmitsNoCommitThatIsDatedInTheFuture() throws SQLException {
+    startClusterWithTables(3);
+    executeSql(COORDINATOR, "INSERT INTO sales VALUES (1); CREATE TABLE other AS TABLE sales");
+    stepAllClocks(Duration.ofHours(2));
+    executeSql(COORDINATOR, "CREATE TABLE unrelated (id int)");
+    stepAllClocks(Duration.ZERO);
+    executeSql(COORDINATOR, "INSERT INTO sales VALUES (2)");
+    String time = selectRows(COORDINATOR, "SELECT now()::text").getFirst();
+    String query = "SELECT id FROM %s FOR SYSTEM_TIME AS OF '%s' ORDER BY 1";
+
+    assertThatThrownBy(() -> executeSql(COORDINATOR, PRESENT_ROWS))
+        .hasMessageContaining("is ambiguous");
+
+    // The dates of the commits pass, and the coordinators restart. The skew does not apply to
+    // now().
+    restartCoordinators(Duration.ofHours(3));
+    executeSql(COORDINATOR, "INSERT INTO other VALUES (2)");
+    String laterRows = PRESENT_ROWS.replace("now()", "now() + interval '150 minutes'");
+    assertThat(selectRows(COORDINATOR, laterRows)).containsExactly("1", "2");
+    assertThat(selectRows(COORDINATOR, query.formatted("other", time))).containsExactly("1");
+    Throwable error = catchThrowable(() -> executeSql(COORDINATOR, query.formatted("sales", time)));
+    assertThat(error).hasMessageContaining("is ambiguous");
+    String exactTime = error.toString().replaceFirst("(?s).*have the time (\\S+).*", "$1");
+    assertThat(selectRows(COORDINATOR, query.formatted("sales", exactTime))).containsExactly("1");
+  }
+
   @Test
   void stepOfAllClocksRefusesNothing() throws SQLException {
     startClusterWithTables(3);
@@ -191,6 +247,18 @@ class ClockSkewTest extends LoadFixture {
 
     assertThat(clock.getRetentionMicros(Duration.ofNanos(System.nanoTime() - startNanos)))
         .isLessThan(tomorrowMicros);
+  }
+
+  private void stepAllClocks(Duration skew) {
+    cluster.getCoordinatorIds().forEach(nodeId -> skews.put(nodeId, skew));
+    cluster.getCoordinatorIds().forEach(nodeId -> getCatalogClock(nodeId).checkLocalClock());
+  }
+
+  private void restartCoordinators(Duration skew) {
+    cluster.getCoordinatorIds().forEach(cluster::killNode);
+    cluster.getCoordinatorIds().forEach(nodeId -> skews.put(nodeId, skew));
+    cluster.getCoordinatorIds().forEach(cluster::startNode);
+    cluster.waitUntilReady();
   }
 
   /** A round of the first coordinator's guard reads its clock at most three times. */

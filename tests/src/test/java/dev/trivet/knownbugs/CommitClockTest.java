@@ -15,12 +15,12 @@ class CommitClockTest {
   private static final long NOW_MICROS = TimeUnit.SECONDS.toMicros(1_800_000_000);
 
   @Test
-  void commitOfACorrectClockIsNotInTheFutureAfterOneOfAClockThatIsAhead() {
+  void commitOfClocksThatAreAheadIsMarkedIfNothingHappensUntilItsDate() {
     Placement placement = Placement.create(List.of(new Placement.Node("a", "a", 1)));
     Change initialize =
         new Change.Initialize(placement, User.createAdministrator("admin", "verifier"));
     long aheadMicros = NOW_MICROS + TimeUnit.DAYS.toMicros(2);
-    long laterMicros = NOW_MICROS + TimeUnit.MINUTES.toMicros(1);
+    long laterMicros = aheadMicros + TimeUnit.MINUTES.toMicros(1);
     List<Change> changes = List.of(new Change.RecordDisks("a", List.of()));
 
     CatalogState state =
@@ -31,7 +31,7 @@ class CommitClockTest {
 
     ExpectedFailure.assertBugShows(
         2471,
-        Long.toString(aheadMicros + 1),
-        () -> assertThat(state.retention().commitMicros()).isLessThanOrEqualTo(laterMicros));
+        "false",
+        () -> assertThat(state.retention().anomalies().isFutureDated(aheadMicros)).isTrue());
   }
 }

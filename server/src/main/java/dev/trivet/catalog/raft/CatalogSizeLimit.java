@@ -102,6 +102,7 @@ public final class CatalogSizeLimit {
           Change.DeleteRows _,
           Change.WithdrawLabel _,
           Change.ReleaseHistory _,
+          Change.MarkFutureCommits _,
           Change.Require _,
           Change.RequireEpoch _,
           Change.RequireRunning _,

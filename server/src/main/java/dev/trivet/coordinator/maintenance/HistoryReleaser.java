@@ -39,7 +39,8 @@ record HistoryReleaser(Catalog catalog) {
             state,
             catalog
                 .getClock()
-                .getRetentionMicros(Duration.ofMillis(SystemSetting.RETENTION.getValue(state))),
+                .getRetentionMicros(
+                    Duration.ofMillis(SystemSetting.RETENTION.getValue(state)), state.retention()),
             inventory.replies(),
             pinnedIds,
             workers);

@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.membership;
 
 import dev.trivet.catalog.CatalogClock;
+import dev.trivet.catalog.Retention;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
@@ -63,6 +64,7 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
   private final Membership membership;
   private final List<String> peerIds;
   private final Duration timeout;
+  private final long processStartMicros;
   private final PeriodicTask task;
   private final ClockSteps steps = new ClockSteps(MAX_SKEW_MICROS);
   private final Map<String, Sample> samples = new ConcurrentHashMap<>();
@@ -82,6 +84,7 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
     this.membership = membership;
     transport = node.getTransport();
     clock = node.getClock();
+    processStartMicros = getMonotonicMicros();
     timeout = node.getConfig().timing().failureTimeout();
     peerIds =
         node.getConfig().getCoordinatorIds().stream()
@@ -132,6 +135,14 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
   public long getRetentionMicros(Duration period) {
     return steps.removeRecentSteps(
         getRetentionMicros(), getMonotonicMicros(), TimeUnit.MICROSECONDS.convert(period));
+  }
+
+  @Override
+  public long getRetentionMicros(Duration period, Retention retention) {
+    return retention.removeUnobservedGaps(
+        getRetentionMicros(period),
+        getMonotonicMicros() - processStartMicros,
+        TimeUnit.MICROSECONDS.convert(period));
   }
 
   @Override

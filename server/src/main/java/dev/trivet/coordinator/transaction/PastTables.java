@@ -130,7 +130,7 @@ public final class PastTables implements AutoCloseable {
    * Ensures that no later commit gets a time up to {@code micros}, which would change the answer.
    */
   private void advanceCommitTime(long micros) {
-    catalog.getClock().checkLocalClock();
+    transactions.checkClock();
     if (micros <= catalog.getLocalState().retention().commitMicros()) {
       return;
     }
@@ -140,6 +140,26 @@ public final class PastTables implements AutoCloseable {
           "the time %s is in the future".formatted(Retention.toInstant(micros)));
     }
     var _ = transactions.reserveId(List.of());
+  }
+
+  /**
+   * Throws if the table's next change may have happened by {@code micros}. The microsecond before a
+   * change still denotes the rows before it, so every retained version remains readable.
+   */
+  private static void checkUnambiguous(
+      CatalogState state, Table table, long micros, long changeMicros) {
+    if (micros < changeMicros - 1 && state.retention().anomalies().isFutureDated(changeMicros)) {
+      throw new TrivetException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          ("table \"%s\" as of %s is ambiguous: the coordinators' clocks were set back, so its next"
+                  + " change, dated %s, may have happened earlier; the rows before that change have"
+                  + " the time %s")
+              .formatted(
+                  table.name(),
+                  Retention.toInstant(micros),
+                  Retention.toInstant(changeMicros),
+                  Retention.toInstant(changeMicros - 1)));
+    }
   }
 
   private PastRows selectRows(CatalogState state, Table seen, long micros) {
@@ -155,6 +175,9 @@ public final class PastTables implements AutoCloseable {
                   seen.name(), Retention.toInstant(micros), Retention.toInstant(startMicros)));
     }
     TableHistory history = state.retention().getHistory(seen.id());
+    history
+        .findNextChangeMicros(micros)
+        .ifPresent(changeMicros -> checkUnambiguous(state, seen, micros, changeMicros));
     Table table =
         state
             .findRetainedTable(seen.id())

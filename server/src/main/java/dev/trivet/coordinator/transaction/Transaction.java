@@ -477,7 +477,7 @@ public final class Transaction implements AutoCloseable {
       if (!commitsInParts && (!definitionChanges.isEmpty() || groups.size() > 1)) {
         catalog.getLocalState().checkEntryCost(entry);
       }
-      catalog.getClock().checkLocalClock();
+      transactions.checkClock();
       try {
         return commitsInParts
             ? MultipartCommit.commitChanges(transactions, entry)

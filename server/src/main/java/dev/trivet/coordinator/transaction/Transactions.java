@@ -6,6 +6,7 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
+import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -41,6 +42,9 @@ public final class Transactions {
 
   private static final long DELAY_MILLIS_PER_LOAD = 10;
   private static final long MAX_DELAY_MILLIS = 2000;
+
+  /** The clocks of two coordinators that are not skewed can differ by this much. */
+  private static final long MAX_COMMIT_LEAD_MICROS = TimeUnit.SECONDS.toMicros(10);
 
   private final Catalog catalog;
   private final Membership membership;
@@ -280,6 +284,23 @@ public final class Transactions {
     if (tinyCount > MAX_UNDELAYED_LOAD_COUNT) {
       long delayMillis = (tinyCount - MAX_UNDELAYED_LOAD_COUNT) * DELAY_MILLIS_PER_LOAD;
       clock.sleep(Duration.ofMillis(Math.min(delayMillis, MAX_DELAY_MILLIS)));
+    }
+  }
+
+  /**
+   * Throws unless the local clock may give the time of a commit or of a read of the past. Records
+   * in the catalog if commit times are ahead of it, which is invisible once they have passed.
+   */
+  void checkClock() {
+    Retention retention = catalog.getLocalState().retention();
+    long beforeMicros = clock.getEpochMicros();
+    catalog.getClock().checkLocalClock();
+    // A step during the check leaves one of the two readings unchecked.
+    long nowMicros = Math.max(beforeMicros, clock.getEpochMicros());
+    long toleratedMicros = nowMicros + MAX_COMMIT_LEAD_MICROS;
+    if (retention.commitMicros() > toleratedMicros
+        && !retention.anomalies().containsFutureRange(toleratedMicros, retention.commitMicros())) {
+      var _ = reserveId(List.of(new Change.MarkFutureCommits(nowMicros)));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.trivet.session.monitoring;
 
 import dev.trivet.catalog.AccessControl;
+import dev.trivet.catalog.CatalogClock;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
@@ -11,8 +12,6 @@ import dev.trivet.sql.binder.VirtualTables.RowCondition;
 import dev.trivet.sql.binder.VirtualTables.StoredRows;
 import dev.trivet.sql.binder.VirtualTables.VirtualTable;
 import dev.trivet.storage.table.TableLayout;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,14 +34,15 @@ record HistoryTables(List<Table> tables, HistorySettings settings, long nowMicro
   /** This many full tables span the retention time, or reach the size limit. */
   private static final int FULL_TABLE_COUNT = 4;
 
-  static HistoryTables of(CatalogState state, Instant now) {
+  static HistoryTables of(CatalogState state, CatalogClock clock) {
+    HistorySettings settings = HistorySettings.of(state);
     return new HistoryTables(
         state.tables().values().stream()
             .filter(table -> table.isInternal() && table.name().startsWith(NAME_PREFIX))
             .sorted(Comparator.comparingLong(HistoryTables::getNumber))
             .toList(),
-        HistorySettings.of(state),
-        ChronoUnit.MICROS.between(Instant.EPOCH, now));
+        settings,
+        clock.getRetentionMicros(settings.retention(), state.retention()));
   }
 
   /** A batch has one coordinator, so it has one bucket, and only two workers store a file. */

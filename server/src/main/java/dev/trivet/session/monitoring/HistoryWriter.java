@@ -5,7 +5,6 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.ObjectProperties;
-import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchBuilder;
@@ -27,7 +26,6 @@ import dev.trivet.storage.write.LoadTarget;
 import dev.trivet.storage.write.LoadWriter;
 import dev.trivet.storage.write.WriteSummary;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -167,8 +165,7 @@ final class HistoryWriter {
   private List<Long> listRunningBatches() {
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       CatalogState state = snapshot.getState();
-      List<Long> tableIds =
-          HistoryTables.of(state, getRetentionTime()).tables().stream().map(Table::id).toList();
+      List<Long> tableIds = getTables(state).tables().stream().map(Table::id).toList();
       return state.runningLoads().values().stream()
           .filter(load -> load.coordinatorId().equals(services.transport().getNodeId()))
           .filter(load -> tableIds.contains(load.tableId()) && !load.compaction())
@@ -205,9 +202,7 @@ final class HistoryWriter {
   }
 
   private void dropExpiredTables() {
-    if (HistoryTables.of(services.catalog().getLocalState(), getRetentionTime())
-        .findExpiredTables()
-        .isEmpty()) {
+    if (getTables(services.catalog().getLocalState()).findExpiredTables().isEmpty()) {
       return;
     }
     try (Transaction transaction = services.transactions().begin(false)) {
@@ -237,12 +232,12 @@ final class HistoryWriter {
   private HistoryTables readTables() {
     try (CatalogSnapshot snapshot = services.catalog().openSnapshot()) {
       snapshot.checkNotBehind();
-      return HistoryTables.of(snapshot.getState(), getRetentionTime());
+      return getTables(snapshot.getState());
     }
   }
 
-  private Instant getRetentionTime() {
-    return Retention.toInstant(services.catalog().getClock().getRetentionMicros());
+  private HistoryTables getTables(CatalogState state) {
+    return HistoryTables.of(state, services.catalog().getClock());
   }
 
   private void loadEntries(HistoryTables tables, List<HistoryEntry> entries) {

@@ -6,7 +6,6 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Privilege;
-import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
@@ -106,8 +105,8 @@ public record SystemTables(StatementContext context) implements CatalogSource {
   @Override
   public VirtualTables.StoredRows getHistoryRows() {
     context.markHistoryRead();
-    long nowMicros = context.getSession().getServices().catalog().getClock().getRetentionMicros();
-    return HistoryTables.of(getSnapshot().getState(), Retention.toInstant(nowMicros))
+    return HistoryTables.of(
+            getSnapshot().getState(), context.getSession().getServices().catalog().getClock())
         .selectRows(getAccess());
   }
 
