@@ -310,11 +310,24 @@ class StoredClusterTest extends ClusterFixture {
     }
   }
 
-  /** {@code timeTableName} has the time at which to read {@code tableName}. */
+  /**
+   * {@code timeTableName} has the time at which to read {@code tableName}. On a machine whose clock
+   * is before that time, the read is ambiguous, and its error names the equivalent time.
+   */
   private static int countPastRows(Connection connection, String tableName, String timeTableName)
       throws SQLException {
     String time = Jdbc.queryStrings(connection, "TABLE " + timeTableName).getFirst();
-    return countRows(connection, "%s FOR SYSTEM_TIME AS OF '%s'".formatted(tableName, time));
+    String source = tableName + " FOR SYSTEM_TIME AS OF '%s'";
+    try {
+      return countRows(connection, source.formatted(time));
+    } catch (SQLException e) {
+      if (!"55000".equals(e.getSQLState())
+          || !queryRows(connection, "SELECT 1 WHERE now() > '%s'".formatted(time)).isEmpty()) {
+        throw e;
+      }
+      String exactTime = e.toString().replaceFirst("(?s).*have the time (\\S+).*", "$1");
+      return countRows(connection, source.formatted(exactTime));
+    }
   }
 
   private Connection connectAs(String userName) throws SQLException {
