@@ -13,4 +13,14 @@ is therefore kept, like damage that follows the refresh. The query that fails ma
 
 **Test.** `LostViewRowsTest`.
 
-**Cost.** One new request to each of the view's workers, without disk I/O. A refresh without changes now waits until a frozen worker is declared failed.
+**Cost.** One new request to each of the view's workers, without disk I/O. An independent tester (a model) measured these medians in ms, before and after the fix,
+over 100 alternating runs with 3 workers on a busy machine:
+
+| Other tables | Unchanged | Append | Merge |
+|---|---|---|---|
+| 0 | 19.6, 20.7 | 46.9, 47.4 | 83.5, 80.8 |
+| 1,500 | 19.4, 28.5 | 44.5, 51.0 | 79.3, 76.9 |
+
+In that version, a worker described all its loads under the store's lock. It now describes only the view's loads; the table was not measured again.
+
+A refresh without changes waits until a frozen worker is declared failed: up to 4.8 s, where it took 0.2 s. With three of four workers frozen, it can fail with 58000.

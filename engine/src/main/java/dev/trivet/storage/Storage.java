@@ -378,8 +378,8 @@ public final class Storage implements AutoCloseable {
 
   private IntactSections listIntactSections(ListIntactSections request) {
     return new IntactSections(
-        store.listLoads().stream()
-            .filter(load -> request.loadIds().contains(load.loadId()))
+        request.loadIds().stream()
+            .map(store::describeLoad)
             .collect(Collectors.toMap(LoadInventory::loadId, LoadInventory::buckets)));
   }
 

@@ -155,7 +155,7 @@ public final class StorageMessages {
   @MessageId("storage.list_intact_sections")
   public record ListIntactSections(Set<Long> loadIds) implements Request<IntactSections> {}
 
-  /** Has {@link LoadInventory#buckets} for each requested load that the worker stores. */
+  /** Has {@link LoadInventory#buckets} for each requested load. */
   public record IntactSections(Map<Long, BucketSet> bucketsByLoad) {
     public boolean containsSection(long loadId, int bucket) {
       BucketSet buckets = bucketsByLoad.get(loadId);
