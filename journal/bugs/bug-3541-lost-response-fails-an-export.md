@@ -11,4 +11,6 @@ so `S3Store` counted one attempt. A backup completes its large objects in the sa
 
 **Test.** `S3FaultTest.exportSucceedsIfTheResponseToACompletionIsLost`, for a data file and for `_SUCCESS`.
 
-**Cost.** The JDK follows no redirect of that request. A proxy that repeats it by itself still fails the export, as before.
+**Cost.** The fix caused [bug 3580](bug-3580-refused-completion-is-retried.md). A proxy that repeats the request by itself still fails the export, as before.
+So does a store that reports `NoSuchUpload` before it shows the completed object, which then remains. An independent tester (a model) showed that with a mock.
+No wait can tell such an object from that of an aborted upload.

@@ -8,7 +8,8 @@ and searched the history and the nodes' files. The forms of bugs 2641 and 3123 l
 
 **Cause.** The JDK's errors quote an illegal header or port. An internal error is logged with all its causes.
 
-**Fix.** `S3Client` refuses such options with 22023, and does not quote them.
+**Fix.** `S3Client` refuses such options with 22023, and does not quote them. An independent tester (a model) then found that its older message
+for an `endpoint_url` with a space still quoted the value. Both checks of the endpoint now share the message without it.
 
 **Test.** `S3FaultTest.malformedOptionIsRefusedWithoutItsValue`.
 

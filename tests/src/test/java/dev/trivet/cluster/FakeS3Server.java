@@ -48,6 +48,11 @@ public final class FakeS3Server implements AutoCloseable {
       return true;
     }
 
+    public boolean sendRedirect(int status, String location) throws IOException {
+      exchange.getResponseHeaders().set("Location", location);
+      return sendError(status, "Redirect");
+    }
+
     void sendResponse(int status, byte[] content) throws IOException {
       exchange.getResponseHeaders().set("ETag", "\"0\"");
       if (hasMethod("HEAD") || content.length == 0) {
@@ -89,6 +94,20 @@ public final class FakeS3Server implements AutoCloseable {
 
   public Map<String, byte[]> getObjects() {
     return objects;
+  }
+
+  public int getUploadCount() {
+    return uploads.size();
+  }
+
+  /** Begins an upload whose id no client learns. */
+  public void beginUpload(Request request) {
+    beginUpload(request.key, UUID.randomUUID().toString());
+  }
+
+  private void beginUpload(String key, String uploadId) {
+    keysByUploadId.put(uploadId, key);
+    uploads.put(uploadId, new ConcurrentSkipListMap<>());
   }
 
   public void setInterceptor(Interceptor newInterceptor) {
@@ -145,8 +164,7 @@ public final class FakeS3Server implements AutoCloseable {
   private void serveUpload(Request request) throws IOException {
     String uploadId = request.query.getOrDefault("uploadId", UUID.randomUUID().toString());
     if (request.query.containsKey("uploads")) {
-      keysByUploadId.put(uploadId, request.key);
-      uploads.put(uploadId, new ConcurrentSkipListMap<>());
+      beginUpload(request.key, uploadId);
     } else if (request.hasMethod("PUT")) {
       uploads.get(uploadId).put(Integer.valueOf(request.query.get("partNumber")), request.body);
     } else if (request.hasMethod("DELETE")) {

@@ -13,6 +13,7 @@ import dev.trivet.io.external.StoreLocation;
 import dev.trivet.pgwire.SqlClient;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
@@ -200,12 +201,112 @@ class S3FaultTest extends ExportFixture {
     assertThat(lostResponseCount).hasValue(1);
   }
 
+  /** Bug 3580, and bug 3541 after a redirect. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void uploadFollowsATemporaryRedirect(boolean losesResponse) {
+    List<Boolean> hasSignature = new CopyOnWriteArrayList<>();
+    server.setInterceptor(
+        request -> {
+          if (!request.query().containsKey("moved")) {
+            return request.query().keySet().stream().anyMatch(name -> name.startsWith("upload"))
+                && request.sendRedirect(307, request.exchange().getRequestURI() + "&moved=1");
+          }
+          hasSignature.add(request.exchange().getRequestHeaders().containsKey("Authorization"));
+          if (losesResponse && request.isCompletion() && server.completeUpload(request)) {
+            throw new IOException("closes the connection");
+          }
+          return false;
+        });
+    publishEmptyObject();
+    assertThat(server.getObjects()).containsOnlyKeys(" a/b");
+    assertThat(hasSignature).containsOnly(true);
+  }
+
+  /** Bug 3580. */
+  @Test
+  void redirectToAnotherServerOmitsTheSignature() throws IOException {
+    try (FakeS3Server otherServer = new FakeS3Server()) {
+      List<Boolean> hasSignature = new CopyOnWriteArrayList<>();
+      otherServer.setInterceptor(
+          request ->
+              hasSignature.add(request.exchange().getRequestHeaders().containsKey("Authorization"))
+                  && request.sendError(403, "AccessDenied"));
+      String endpoint = otherServer.locatePrefix("").options().get(StoreLocation.ENDPOINT);
+      server.setInterceptor(
+          request ->
+              request.isCompletion()
+                  && request.sendRedirect(307, endpoint + request.exchange().getRequestURI()));
+      assertFails(SqlState.IO_ERROR, "AccessDenied", this::publishEmptyObject);
+      assertThat(hasSignature).containsExactly(false);
+    }
+  }
+
+  /** Bug 3580. The status 307 here redirects to the same URL. */
+  @ParameterizedTest
+  @CsvSource({"307, 21", "401, 1", "407, 1"})
+  void refusedCompletionReportsItsStatus(int status, int expectedRequestCount) {
+    AtomicInteger requestCount = new AtomicInteger();
+    server.setInterceptor(
+        request ->
+            request.isCompletion()
+                && requestCount.incrementAndGet() > 0
+                && request.sendRedirect(status, request.exchange().getRequestURI().toString()));
+    assertFails(SqlState.IO_ERROR, "statusCode=" + status, this::publishEmptyObject);
+    assertThat(requestCount).hasValue(expectedRequestCount);
+  }
+
+  /** Bug 3581. A GET of a completion's URL is ListParts, which succeeds and completes nothing. */
+  @ParameterizedTest
+  @ValueSource(ints = {301, 302, 303})
+  void exportFailsIfARedirectWouldChangeTheMethodOfACompletion(int status) throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    server.setInterceptor(
+        request -> {
+          if (request.hasMethod("GET") && request.query().containsKey("uploadId")) {
+            request.sendResponse(200, "<ListPartsResult/>".getBytes(StandardCharsets.UTF_8));
+            return true;
+          }
+          return request.isCompletion()
+              && request.sendRedirect(status, request.exchange().getRequestURI().toString());
+        });
+    getClient().assertError(createCall(location, "SELECT 1"), "58030");
+    assertThat(server.getObjects()).isEmpty();
+  }
+
+  /** Bug 3582. */
+  @ParameterizedTest
+  @ValueSource(strings = {"part-", "_SUCCESS"})
+  void exportDiscardsAnUploadWhoseIdWasLost(String name) throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    server.setInterceptor(
+        request -> {
+          if (request.query().containsKey("uploads")
+              && request.key().contains(name)
+              && !hasFailed.getAndSet(true)) {
+            server.beginUpload(request);
+            throw new IOException("closes the connection");
+          }
+          return false;
+        });
+    assertComplete(location, selectValue(createCall(location, "SELECT 1")));
+    assertThat(hasFailed).isTrue();
+    assertThat(server.getUploadCount()).isZero();
+  }
+
+  private void publishEmptyObject() {
+    ObjectStore store = location.openStore();
+    store.publishUpload(store.beginUpload("b").finishUpload());
+  }
+
   /** Bug 3542. An internal error is logged with all its causes. */
   @ParameterizedTest
   @CsvSource({
     "session_token, 'hunter8\n'",
     "access_key_id, 'key\nsecret_access_key=hunter8'",
     "region, 'us-east-1\nsecret_access_key=hunter8'",
+    "endpoint_url, 'http://127.0.0.1:1 secret_access_key=hunter8'",
     "endpoint_url, 'http://127.0.0.1:1,secret_access_key=hunter8'"
   })
   void malformedOptionIsRefusedWithoutItsValue(String name, String value) {

@@ -60,10 +60,7 @@ final class S3Client {
     checkArgument(
         path.matches(), "\"%s\" is not of the form s3://bucket/prefix".formatted(location));
     checkArgument(
-        endpoint.matches("https?://[^/\\s]+/?"),
-        "the S3 endpoint \"%s\" is not of the form https://host:port".formatted(endpoint));
-    checkArgument(
-        isValidUrl(endpoint),
+        endpoint.matches("https?://[^/\\s]+/?") && isValidUrl(endpoint),
         "the S3 option endpoint_url or region does not give a URL of the form https://host:port");
     String accessKey = options.get(StoreLocation.ACCESS_KEY);
     String secretKey = options.get(StoreLocation.SECRET_KEY);

@@ -142,6 +142,8 @@ public final class ExportCommitter implements AutoCloseable {
     runStep(
         () -> {
           requireMarker();
+          // A repeated CreateMultipartUpload leaves the upload of the attempt without a response.
+          discardUploads(SUCCESS_NAME);
           deleteMarker();
         });
   }
@@ -254,9 +256,14 @@ public final class ExportCommitter implements AutoCloseable {
    * Frees the uploads of failed attempts and exports. No reader sees them, so a failure is ignored.
    */
   private void discardUploads() {
+    discardUploads(ExportTarget.FILE_PREFIX, SUCCESS_NAME);
+  }
+
+  private void discardUploads(String... namePrefixes) {
     try {
-      store.discardUploads(ExportTarget.FILE_PREFIX);
-      store.discardUploads(SUCCESS_NAME);
+      for (String namePrefix : namePrefixes) {
+        store.discardUploads(namePrefix);
+      }
     } catch (TrivetException error) {
       LOG.warn("the export to {} may have left uploads: {}", location, error.getMessage());
     }
