@@ -27,6 +27,9 @@ public final class Scrubber {
   private static final Duration MIN_IDLE_TIME = Duration.ofSeconds(20);
   private static final Duration PASS_INTERVAL = Duration.ofMinutes(15);
 
+  /** Between two polls. An idle worker reads small records too, such as its disk ids. */
+  private static final long MAX_IDLE_BYTES_PER_DISK = 4 << 10;
+
   private static final Duration MIN_PAUSE = Duration.ofMillis(50);
   private static final int IDLE_PAUSE_TO_READ_RATIO = 3;
   private static final int BUSY_PAUSE_TO_READ_RATIO = 99;
@@ -39,7 +42,8 @@ public final class Scrubber {
   private final IoAccount account = BackgroundAccounts.createForMaintenance();
   private final SectionVerifier verifier;
   private long nextRetryNanos;
-  private long activityCount;
+  private long lastDiskBytes;
+  private long lastLookupCount;
   private long lastActivityNanos;
   private long passStartNanos;
   private long unpausedReadNanos;
@@ -132,14 +136,16 @@ public final class Scrubber {
     }
   }
 
-  private boolean areDisksIdle() {
+  boolean areDisksIdle() {
     long bytes =
         disks.stream().mapToLong(disk -> disk.getUsage().bytes()).sum() - account.getDiskBytes();
-    long count = bytes + cacheLookupCount.getAsLong();
-    if (count != activityCount) {
-      activityCount = count;
+    long lookupCount = cacheLookupCount.getAsLong();
+    if (bytes - lastDiskBytes > MAX_IDLE_BYTES_PER_DISK * disks.size()
+        || lookupCount != lastLookupCount) {
       lastActivityNanos = clock.getNanoTime();
     }
+    lastDiskBytes = bytes;
+    lastLookupCount = lookupCount;
     return clock.getSecondsSince(lastActivityNanos) >= MIN_IDLE_TIME.toSeconds();
   }
 

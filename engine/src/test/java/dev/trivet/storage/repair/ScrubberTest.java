@@ -121,11 +121,26 @@ class ScrubberTest {
   void completesAPassOnDisksThatAreNeverIdle() throws IOException {
     Files.delete(files.getLast());
 
-    disks.getFirst().replaceFile("busy", new byte[1], new IoAccount());
+    disks.getFirst().replaceFile("busy", new byte[64 << 10], new IoAccount());
 
     runPass(() -> disks.getFirst().readFile("busy", new IoAccount()));
 
     assertThat(store.listIntactSections()).hasSizeLessThan(StorageCluster.BUCKET_COUNT);
+  }
+
+  /** Bug 3442. A worker reads its disk ids every second while a coordinator is unreachable. */
+  @Test
+  void readsOfSmallRecordsDoNotPostponeAPass() {
+    Disk disk = disks.getFirst();
+    disk.replaceFile("record", new byte[32], new IoAccount());
+
+    for (int second = 0; second < 60; second++) {
+      disk.readFile("record", new IoAccount());
+      clock.advance(Duration.ofSeconds(1));
+      assertThat(scrubber.areDisksIdle()).isEqualTo(second >= 20);
+    }
+    disk.replaceFile("rows", new byte[64 << 10], new IoAccount());
+    assertThat(scrubber.areDisksIdle()).isFalse();
   }
 
   @Test
