@@ -21,6 +21,11 @@ over 100 alternating runs with 3 workers on a busy machine:
 | 0 | 19.6, 20.7 | 46.9, 47.4 | 83.5, 80.8 |
 | 1,500 | 19.4, 28.5 | 44.5, 51.0 | 79.3, 76.9 |
 
-In that version, a worker described all its loads under the store's lock. It now describes only the view's loads; the table was not measured again.
+In that version, a worker described all its loads under the store's lock. It now describes only the view's loads. The same script then gave these, without the fix and with it:
+
+| Other tables | Unchanged | Append | Merge |
+|---|---|---|---|
+| 0 | 16.0, 16.8 | 39.0, 39.9 | 67.9, 69.3 |
+| 1,500 | 16.7, 18.5 | 39.3, 40.9 | 72.0, 70.6 |
 
 A refresh without changes waits until a frozen worker is declared failed: up to 4.8 s, where it took 0.2 s. With three of four workers frozen, it can fail with 58000.
