@@ -170,6 +170,75 @@ class LoadLabelTest extends SqlClientTestBase {
     client.assertRows("SELECT rate FROM " + table, "7");
   }
 
+  /** Bug 3420. Each statement list exchanges the meanings of two names. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE @_a.t RENAME TO x; ALTER TABLE @_a.u RENAME TO t; ALTER TABLE @_a.x RENAME TO u",
+        "ALTER TABLE @_a.t SET SCHEMA @_c; ALTER TABLE @_b.t SET SCHEMA @_a; ALTER TABLE @_c.t SET SCHEMA @_b",
+        "ALTER SCHEMA @_a RENAME TO @_x; ALTER SCHEMA @_b RENAME TO @_a; ALTER SCHEMA @_x RENAME TO @_b",
+        "ALTER TABLE @_a.t RENAME live TO x; ALTER TABLE @_a.t RENAME next TO live; ALTER TABLE @_a.t RENAME x TO next"
+      })
+  void refusesASkippedLoadWithASwap(String swap) throws SQLException {
+    executeSql(
+        client,
+        """
+        CREATE SCHEMA @_a; CREATE SCHEMA @_b; CREATE SCHEMA @_c;
+        CREATE TABLE @_a.t AS SELECT 'old' live, 'new' AS next;
+        CREATE TABLE @_a.u AS SELECT 'new' live; CREATE TABLE @_b.t AS SELECT 'new' live
+        """);
+    assertRetryIsRefused(swap);
+    client.assertRows("SELECT live FROM " + table + "_a.t", "new");
+  }
+
+  @Test
+  void refusesASkippedLoadWithASwapOfViews() throws SQLException {
+    executeSql(client, "CREATE VIEW @_a AS SELECT 'old'; CREATE VIEW @_b AS SELECT 'new'");
+    assertRetryIsRefused(
+        "ALTER VIEW @_a RENAME TO @_x; ALTER VIEW @_b RENAME TO @_a; ALTER VIEW @_x RENAME TO @_b");
+    client.assertRows("TABLE " + table + "_a", "new");
+  }
+
+  @Test
+  void refusesASkippedLoadWithASwapOfOwners() throws SQLException {
+    executeSql(
+        client, "CREATE ROLE @_a; CREATE ROLE @_b; CREATE ROLE @_x; ALTER TABLE @ OWNER TO @_a");
+    assertRetryIsRefused(
+        "REASSIGN OWNED BY @_a TO @_x; REASSIGN OWNED BY @_b TO @_a; REASSIGN OWNED BY @_x TO @_b");
+    client.assertRows(
+        "SELECT tableowner FROM pg_tables WHERE tablename = '" + table + "'", table + "_b");
+  }
+
+  @Test
+  void refusesASkippedLoadWithUndrop() throws SQLException {
+    executeSql(client, "CREATE TABLE @_a (a int)");
+    executeSql(client, "DROP TABLE @_a");
+    executeSql(client, "CREATE TABLE @_a (b int)");
+    executeSql(client, "DROP TABLE @_a");
+    assertRetryIsRefused(
+        "UNDROP TABLE @_a; DROP TABLE IF EXISTS @_b; ALTER TABLE @_a RENAME TO @_b");
+    client.assertRows("SELECT count(b) FROM " + table + "_b", "0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE IF NOT EXISTS @_a (a int); ALTER TABLE @_a ADD IF NOT EXISTS b int",
+        "CREATE ROLE @_x; DROP ROLE @_x; GRANT SELECT ON @ TO PUBLIC; COMMENT ON TABLE @ IS 'x'",
+        "ALTER TABLE @ OWNER TO @_owner",
+        "ALTER TABLE @ RENAME TO @_x; ALTER TABLE @_x RENAME TO @",
+        "CREATE VIEW @_x AS TABLE @; ALTER VIEW IF EXISTS @_a RENAME TO @_b; ALTER VIEW @_x RENAME TO @_a; DROP VIEW IF EXISTS @_b",
+        "ALTER TABLE @_temp RENAME a TO x; ALTER TABLE @_temp RENAME x TO a",
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS @_m AS TABLE @; REFRESH MATERIALIZED VIEW @_m"
+      })
+  void skipsALoadBesideIdempotentDefinitions(String definitions) throws SQLException {
+    executeSql(client, "CREATE ROLE @_owner; CREATE TEMPORARY TABLE @_temp (a int)");
+    String sql = BEGIN + "INSERT INTO @ VALUES (1); " + definitions + "; COMMIT";
+    executeSql(client, sql);
+    executeSql(client, sql);
+    client.assertRows("SELECT id FROM " + table, "1");
+  }
+
   @Test
   void appliesAnUpdateOnceWithALabeledMarkerRow() throws SQLException {
     executeSql(client, "INSERT INTO @ VALUES (1); CREATE TABLE @_jobs (name text)");
@@ -178,6 +247,12 @@ class LoadLabelTest extends SqlClientTestBase {
     assertError(client, sql, "42710");
     client.execute("ROLLBACK");
     client.assertRows("SELECT id FROM " + table, "2");
+  }
+
+  private void assertRetryIsRefused(String definitions) throws SQLException {
+    String sql = BEGIN + "INSERT INTO @ VALUES (1); " + definitions + "; COMMIT";
+    executeSql(client, sql);
+    assertError(client, sql, "42710");
   }
 
   private void assertError(SqlClient session, String sql, String sqlState) {

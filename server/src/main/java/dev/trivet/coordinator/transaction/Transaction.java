@@ -513,11 +513,26 @@ public final class Transaction implements AutoCloseable {
       snapshot.checkNotBehind();
       List<Change.VerifyLabel> previousChanges = labelChanges;
       labelChanges = labeledLoads.createChanges(snapshot.getState());
-      return new CommitCheck(
-          snapshot.getPlacement(),
-          getReadSet().createStoredChange(snapshot.getState()),
-          checkRowChanges(snapshot),
-          !labelChanges.equals(previousChanges));
+      CommitCheck check =
+          new CommitCheck(
+              snapshot.getPlacement(),
+              getReadSet().createStoredChange(snapshot.getState()),
+              checkRowChanges(snapshot),
+              !labelChanges.equals(previousChanges));
+      checkRepeatedDefinitions(snapshot.getState(), check.preconditions);
+      return check;
+    }
+  }
+
+  /** A label that is committed after this check rejects the entry, and the check is repeated. */
+  private void checkRepeatedDefinitions(CatalogState committed, Change preconditions) {
+    List<String> labels = getSkippedLabels();
+    if (!labels.isEmpty() && definitionChanges.stream().anyMatch(SkippedLoadGuard::needsCheck)) {
+      List<Change> changes = new ArrayList<>(labelChanges);
+      changes.addAll(getChanges(preconditions));
+      SkippedLoadGuard guard =
+          new SkippedLoadGuard(labels.getFirst(), committed, committed.applyChanges(changes));
+      definitionChanges.forEach(guard::checkChange);
     }
   }
 
