@@ -159,6 +159,13 @@ SELECT k FROM l, r;
 --> ERROR 42702: column reference "k" is ambiguous
 SELECT 1 FROM l, l;
 --> ERROR 42712: table name "l" specified more than once
+-- The alias of a join hides the names in it.
+SELECT x.a, j.b, j.c FROM (SELECT 1 a) x, ((SELECT 2 b) x JOIN (SELECT 3 c) y ON x.b < y.c) j;
+--> 1|2|3
+SELECT 1 FROM l x, (l x CROSS JOIN r);
+--> ERROR 42712: table name "x" specified more than once
+SELECT 1 FROM l x, (l x CROSS JOIN LATERAL (SELECT x.k) y) j;
+--> ERROR 42P09: table reference "x" is ambiguous
 SELECT 1 FROM l JOIN r USING (a);
 --> ERROR 42703: column "a" specified in USING clause does not exist in right table
 SELECT 1 FROM l JOIN r ON l.k;

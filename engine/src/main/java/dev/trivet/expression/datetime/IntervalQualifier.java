@@ -2,6 +2,7 @@ package dev.trivet.expression.datetime;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Interval;
+import dev.trivet.expression.value.Errors;
 
 /**
  * The restriction in a type such as {@code INTERVAL DAY TO SECOND (3)}.
@@ -18,7 +19,12 @@ public record IntervalQualifier(String fields, int precision) {
 
   /** Returns the text that has, without a qualifier, the value that {@code text} has with it. */
   public String normalizeLiteral(String text) {
-    return IntervalText.format(restrictValue(IntervalText.parse(text, this)));
+    Interval value = IntervalText.parse(text, this);
+    try {
+      return IntervalText.format(restrictValue(value));
+    } catch (ArithmeticException _) {
+      throw Errors.createOutOfRange(DataType.INTERVAL);
+    }
   }
 
   public boolean canChangeValue() {

@@ -116,7 +116,7 @@ final class FromBinder {
   private Source bindJoin(JoinedTables join, Namespace preceding) {
     Source left = bindItem(join.left(), preceding);
     FromBinder rightBinder = join.type().keepsUnmatchedRight() ? this : createRightBinder(left);
-    Source right = rightBinder.bindItem(join.right(), preceding.merge(left.namespace()));
+    Source right = rightBinder.bindItem(join.right(), preceding.appendLateral(left.namespace()));
     if (join.type().keepsUnmatchedRight()
         && !PlanProperties.findReadColumns(right.plan(), left.plan().outputs()).isEmpty()) {
       throw new SqlException(

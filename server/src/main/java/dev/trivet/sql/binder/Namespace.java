@@ -68,6 +68,15 @@ record Namespace(List<NamedTable> tables, List<NamedColumn> columns) {
     return merge(other, Plans.concatenate(columns, other.columns));
   }
 
+  /**
+   * Returns what a LATERAL item sees after {@code other}. Names may repeat, because the alias of a
+   * join can still hide those of {@code other}.
+   */
+  Namespace appendLateral(Namespace other) {
+    return new Namespace(
+        Plans.concatenate(tables, other.tables), Plans.concatenate(columns, other.columns));
+  }
+
   Optional<NamedTable> findTable(List<String> qualifiers) {
     int count = qualifiers.size();
     String name =
