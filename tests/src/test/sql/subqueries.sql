@@ -390,6 +390,14 @@ SELECT (SELECT v FROM u WHERE u.k = t.k) FROM t;
 --> ERROR 21000: more than one row returned by a subquery used as an expression
 SELECT (SELECT k FROM u);
 --> ERROR 21000: more than one row returned by a subquery used as an expression
+SELECT count(*) = (SELECT count(*) FROM t) FROM (SELECT id, (SELECT v FROM u WHERE u.k = t.k) FROM t) s;
+--> t
+SELECT a FROM (SELECT 1 a, (SELECT k FROM u) b) s;
+--> 1
+SELECT count(b) FROM (SELECT (SELECT 1 FROM u) b FROM t) s;
+--> ERROR 21000: more than one row returned by a subquery used as an expression
+SELECT (SELECT NULL::int FROM u);
+--> ERROR 21000: more than one row returned by a subquery used as an expression
 SELECT (SELECT k FROM u) FROM empty;
 SELECT id, (SELECT v FROM u WHERE u.k = t.k) FROM t WHERE k > 2;
 --> 4|NULL

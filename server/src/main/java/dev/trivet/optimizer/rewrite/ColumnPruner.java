@@ -5,6 +5,7 @@ import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
+import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
@@ -26,6 +27,7 @@ import dev.trivet.plan.PlanNode.Window;
 import dev.trivet.plan.WindowCall;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -128,7 +130,10 @@ public final class ColumnPruner {
 
   private PlanNode pruneJoin(Join join, List<Column> outputs) {
     Set<Column> read = addColumns(outputs, join.residual());
-    if (join.mark() != null && !outputs.contains(join.mark())) {
+    // Both types emit each left row once. An unread scalar subquery must not raise 21000.
+    if ((join.mark() != null && !outputs.contains(join.mark()))
+        || (join.type() == JoinType.SINGLE
+            && Collections.disjoint(Set.copyOf(outputs), join.right().outputs()))) {
       return pruneNode(join.left(), Set.copyOf(outputs));
     }
     return PlanNodes.createJoin(
