@@ -249,6 +249,30 @@ class RestoreTest extends ModelFixture {
     getClient().assertRows("SELECT length(body) FROM t", String.valueOf(length));
   }
 
+  /**
+   * The 200 MB of text are stored in a few MB, and staged batches are too small for a dictionary.
+   */
+  @Test
+  void restoresALoadWhoseStagedRowsExceedTheDisks() throws SQLException {
+    executeSql(
+        """
+        CREATE TABLE t AS SELECT id, repeat(md5((id * 7919::bigint % 499)::text), 16) AS body
+        FROM generate_series(1, 400000) id""");
+    executeSql("DELETE FROM t WHERE id % 100 = 0");
+    executeSql(createCall("backup"));
+    String query = "SELECT count(*), sum(id), sum(id * ascii(body)::bigint), min(body) FROM t";
+    List<String> expected = getClient().selectRows(query);
+    try (InProcessCluster target =
+            InProcessCluster.start(targetDirectory, InProcessOptions.ofWorkers(2));
+        SqlClient client = new SqlClient(target.connect())) {
+      for (String nodeId : target.getWorkerIds()) {
+        target.getNode(nodeId).getDisks().forEach(disk -> disk.setCapacityBytes(40 << 20));
+      }
+      client.execute(createCall("restore"));
+      assertThat(client.selectRows(query)).isEqualTo(expected);
+    }
+  }
+
   private void checkInNewCluster(TargetCheck check) throws SQLException {
     executeSql(createCall("backup"));
     try (InProcessCluster target =
