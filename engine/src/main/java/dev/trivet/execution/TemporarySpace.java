@@ -2,12 +2,15 @@ package dev.trivet.execution;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFile;
+import dev.trivet.io.disk.TemporaryUsage;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -38,7 +41,11 @@ public final class TemporarySpace {
 
   private final long[] writtenBytes;
   private final AtomicLong nextFileNumber = new AtomicLong();
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong usedBytes;
+
+  /** Counts the node's files that are no load's input; null in the space of such an input. */
+  private final @Nullable TemporaryUsage queryUsage;
+
   private volatile LongSupplier catalogFreeBytes = () -> Long.MAX_VALUE;
 
   // Guarded by this.
@@ -58,14 +65,19 @@ public final class TemporarySpace {
     this.disks = disks;
     this.limitBytes = limitBytes;
     parent = null;
+    usedBytes = new AtomicLong();
+    queryUsage = new TemporaryUsage(Clock.getSystemClock());
     writtenBytes = new long[disks.size()];
     diskFreeBytes = new long[disks.size()];
     buffers = new SpillBuffers(disks, pool);
     disks.forEach(disk -> runCleanup(() -> disk.deleteDirectory(DIRECTORY)));
   }
 
-  private TemporarySpace(TemporarySpace parent) {
+  private TemporarySpace(
+      TemporarySpace parent, AtomicLong usedBytes, @Nullable TemporaryUsage queryUsage) {
     this.parent = parent;
+    this.usedBytes = usedBytes;
+    this.queryUsage = queryUsage;
     disks = parent.disks;
     limitBytes = Long.MAX_VALUE;
     writtenBytes = parent.writtenBytes;
@@ -75,7 +87,21 @@ public final class TemporarySpace {
 
   /** Returns a space for one query, whose files also count against this one's limit. */
   public TemporarySpace createQuerySpace() {
-    return new TemporarySpace(this);
+    return new TemporarySpace(this, new AtomicLong(), queryUsage);
+  }
+
+  /**
+   * Returns a view of this query's space, with its current limit, for the rows that it loads into a
+   * table. {@link #getQueryUsage} omits them, so that retained data makes room for them.
+   */
+  public TemporarySpace createLoadInputSpace() {
+    return new TemporarySpace(Objects.requireNonNull(parent), usedBytes, null)
+        .applyLimit(limitBytes);
+  }
+
+  /** Returns the usage of all query spaces of the node. */
+  public TemporaryUsage getQueryUsage() {
+    return Objects.requireNonNull(queryUsage);
   }
 
   /** Sets the limit of a query's space, and returns that space. */
@@ -165,6 +191,7 @@ public final class TemporarySpace {
       return;
     }
     parent.reserveNodeBytes(byteCount);
+    addQueryUsage(byteCount);
     if (usedBytes.addAndGet(byteCount) > limitBytes) {
       releaseBytes(byteCount);
       throw new TrivetException(
@@ -195,8 +222,15 @@ public final class TemporarySpace {
   void releaseBytes(long byteCount) {
     if (parent != null) {
       parent.releaseBytes(byteCount);
+      addQueryUsage(-byteCount);
     }
     usedBytes.addAndGet(-byteCount);
+  }
+
+  private void addQueryUsage(long byteCount) {
+    if (queryUsage != null && byteCount != 0) {
+      queryUsage.addBytes(byteCount);
+    }
   }
 
   void deleteFile(@Nullable File file) {

@@ -65,7 +65,8 @@ public final class SpaceGuard {
     }
     try {
       if (clock.getNanoTime() - retryNanos >= 0
-          && storage.getFreeBytes() - totalBytes < MIN_FREE_FRACTION * capacityBytes) {
+          && storage.getFreeBytes() + storage.getQueryBytes() - totalBytes
+              < MIN_FREE_FRACTION * capacityBytes) {
         awaitRelease(bytes, totalBytes);
       }
       uncheckedBytes.set(Math.min(MAX_UNCHECKED_BYTES, storage.getFreeBytes() / 64));
@@ -89,7 +90,8 @@ public final class SpaceGuard {
         return;
       }
       capacityBytes = space.capacityBytes();
-      if (space.computeShortageBytes(MIN_FREE_FRACTION) + totalBytes <= 0) {
+      // The leader releases nothing for the temporary files of queries.
+      if (space.computeShortageBytes(MIN_FREE_FRACTION) + totalBytes <= storage.getQueryBytes()) {
         return;
       }
       reservedBytes.addAndGet(-bytes);

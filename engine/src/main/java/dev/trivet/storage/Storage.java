@@ -10,6 +10,7 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.cpu.CpuScheduler;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.TemporaryUsage;
 import dev.trivet.io.message.Call;
 import dev.trivet.io.message.Reply;
 import dev.trivet.io.network.Transport;
@@ -106,6 +107,7 @@ public final class Storage implements AutoCloseable {
   private final AppendPermits appendPermits;
   private final ScanResources scanResources;
   private final List<Thread> backgroundThreads;
+  private volatile TemporaryUsage queryUsage = new TemporaryUsage(Clock.getSystemClock());
 
   /**
    * Recovers the sections on {@code disks}, then registers the handlers.
@@ -363,6 +365,17 @@ public final class Storage implements AutoCloseable {
     return diskSet.getFreeBytes();
   }
 
+  /**
+   * Sets the usage of the files that share the disks, and must cause no release of retained data.
+   */
+  public void setQueryUsage(TemporaryUsage usage) {
+    queryUsage = usage;
+  }
+
+  public long getQueryBytes() {
+    return queryUsage.getUsedBytes();
+  }
+
   public Inventory listInventory() {
     // A rewrite or merge may start or end during the listing.
     long earlierRewriteBytes = getRewriteBytes();
@@ -384,7 +397,9 @@ public final class Storage implements AutoCloseable {
   }
 
   private long getRewriteBytes() {
-    return rewriter.getRewriteBytes() + compactor.getUnfinishedBytes();
+    return rewriter.getRewriteBytes()
+        + compactor.getUnfinishedBytes()
+        + queryUsage.getRecentPeakBytes();
   }
 
   private Inventory beginRound(BeginRound request) {

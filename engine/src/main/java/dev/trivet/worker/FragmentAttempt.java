@@ -205,7 +205,12 @@ final class FragmentAttempt implements FragmentInputs {
 
     TaskOutput(int task) {
       this.task = task;
-      store = query.openOutput(request.attemptId(), task, request.fragment().residentFraction());
+      store =
+          query.openOutput(
+              request.attemptId(),
+              task,
+              request.fragment().residentFraction(),
+              request.isLoadInput());
     }
 
     List<BatchSink> openSinks() {

@@ -91,6 +91,7 @@ public final class FragmentService implements AutoCloseable {
     this.cpu = cpu;
     this.sizing = sizing;
     space = new TemporarySpace(disks, memoryPool);
+    storage.setQueryUsage(space.getQueryUsage());
     tableCopyCache = new TableCopyCache(memoryPool);
     queries = new WorkerQueries(transport, clock, space, memoryPool);
 
@@ -234,7 +235,11 @@ public final class FragmentService implements AutoCloseable {
     MirrorBlock request = call.request();
     WorkerQuery query = queries.open(request.queryId(), request.coordinatorId());
     query
-        .openOutput(request.attemptId(), request.task(), request.residentFraction())
+        .openOutput(
+            request.attemptId(),
+            request.task(),
+            request.residentFraction(),
+            /* isLoadInput= */ false)
         .append(call.payload(), call.account());
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
@@ -248,7 +253,10 @@ public final class FragmentService implements AutoCloseable {
           "%s has only %d free bytes".formatted(transport.getNodeId(), freeBytes));
     }
     long mirrorId = call.request().mirrorId();
-    BlockStore store = queries.open(mirrorId, call.sourceNodeId()).openOutput(mirrorId, 0, 0);
+    BlockStore store =
+        queries
+            .open(mirrorId, call.sourceNodeId())
+            .openOutput(mirrorId, 0, 0, /* isLoadInput= */ false);
     store.append(call.payload(), call.account());
     store.flush();
     return Reply.ofPayload(Reply.NO_PAYLOAD);

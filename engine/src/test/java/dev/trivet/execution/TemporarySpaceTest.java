@@ -7,6 +7,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.io.disk.Disk;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,27 @@ class TemporarySpaceTest {
 
     assertThat(storeBytes)
         .containsExactly(firstExpectedMegabytes * MEGABYTE, secondExpectedMegabytes * MEGABYTE);
+  }
+
+  @Test
+  void loadInputCountsTowardTheQueryLimitButIsNoQueryUsage(@TempDir Path directory) {
+    TemporarySpace space =
+        new TemporarySpace(List.of(new Disk(directory)), new MemoryPool(1 << 30));
+    TemporarySpace querySpace = space.createQuerySpace().applyLimit(100);
+    TemporarySpace inputSpace = querySpace.createLoadInputSpace();
+    querySpace.reserveBytes(30);
+    inputSpace.reserveBytes(60);
+
+    for (TemporarySpace limitedSpace : List.of(querySpace, inputSpace)) {
+      assertThatThrownBy(() -> limitedSpace.reserveBytes(20))
+          .hasFieldOrPropertyWithValue("sqlState", SqlState.CONFIGURATION_LIMIT_EXCEEDED);
+    }
+    assertThat(space.getUsedBytes()).isEqualTo(90);
+    assertThat(space.getQueryUsage().getUsedBytes()).isEqualTo(30);
+    querySpace.releaseBytes(30);
+    inputSpace.releaseBytes(60);
+    assertThat(space.getUsedBytes()).isZero();
+    assertThat(space.getQueryUsage().getUsedBytes()).isZero();
   }
 
   @ParameterizedTest

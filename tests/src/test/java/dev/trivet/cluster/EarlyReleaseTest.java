@@ -3,17 +3,24 @@ package dev.trivet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.node.Node;
+import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
 import java.sql.SQLException;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A stalled round or reply causes neither a release nor a full disk. */
 class EarlyReleaseTest extends ModelFixture {
+  private static final String CREATE_TABLE =
+      "CREATE TABLE %s AS SELECT i AS id, md5(i::text) AS note FROM generate_series(1, %d) s(i)";
+
   @Test
   void stalledRoundDoesNotApplyThePreviousRetention() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(2));
@@ -44,6 +51,54 @@ class EarlyReleaseTest extends ModelFixture {
     InProcessCluster.waitUntil("that round has ended", () -> roundCount.get() > 2);
     executeSql("UNDROP TABLE t");
     getClient().assertRows("TABLE t", "1");
+  }
+
+  /** Bug 3441. */
+  @Test
+  void queryThatSpillsUntilTheDisksAreFullReleasesNothing() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    executeSql(CREATE_TABLE.formatted("large", 300_000));
+    executeSql(CREATE_TABLE.formatted("small", 1000));
+    executeSql("DROP TABLE small");
+    limitFreeSpace(0.5);
+
+    executeSql("SET trivet.query_memory_bytes = '4MB'");
+    getClient()
+        .assertError(
+            "SELECT count(DISTINCT md5(a.note || b.note)) FROM large a, large b WHERE b.id <= 100",
+            "53100");
+
+    executeSql("UNDROP TABLE small");
+    getClient().assertRows("SELECT count(*) FROM small", "1000");
+  }
+
+  /** {@code TemporarySpaceTest} shows that the files of such an output count as used. */
+  @Test
+  void onlyTheResultOfAWritingStatementIsALoadInput() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    executeSql(CREATE_TABLE.formatted("source", 10_000));
+    Set<Boolean> loadInputFlags = ConcurrentHashMap.newKeySet();
+    cluster
+        .getNode("worker-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof RunFragment run && run.isResult()) {
+                loadInputFlags.add(run.isLoadInput());
+              }
+            });
+
+    getClient().assertRows("SELECT count(DISTINCT note) FROM source", "10000");
+    assertThat(loadInputFlags).containsExactly(false);
+    executeSql("INSERT INTO source SELECT * FROM source");
+    assertThat(loadInputFlags).contains(true);
+  }
+
+  private void limitFreeSpace(double freeFraction) {
+    for (String workerId : cluster.getWorkerIds()) {
+      Disk disk = cluster.getNode(workerId).getDisks().getFirst();
+      disk.setCapacityBytes((long) (disk.listFileSizes().sum() / (1 - freeFraction)));
+    }
   }
 
   /** Bug 2820. */

@@ -8,8 +8,8 @@ package dev.trivet.storage.table;
  * @param damagedBytes that of the files without an intact section, which repair frees
  * @param hasAllDisks whether every data directory has its accepted disk, which has not failed, so
  *     that no mount can complete those files
- * @param rewriteBytes the most that a running rewrite of a file, and the unfinished files of
- *     running merges, take until they end
+ * @param rewriteBytes the most that a running rewrite of a file, the unfinished files of running
+ *     merges, and the temporary files of queries take until they end
  */
 public record TableSpace(
     long freeBytes, long capacityBytes, long damagedBytes, boolean hasAllDisks, long rewriteBytes) {

@@ -182,8 +182,8 @@ final class ReleasePlan {
 
   /**
    * Files that are neither retained nor {@code isUsed} count as free, because a round deletes them.
-   * So do damaged files, and those of unfinished rewrites. A worker that lacks a disk causes no
-   * release: repair fills its other disks, and a mount may end that shortage.
+   * So do damaged files, and those of unfinished rewrites and of queries. A worker that lacks a
+   * disk causes no release: repair fills its other disks, and a mount may end that shortage.
    */
   private void freeSpace(String nodeId, Inventory inventory, LongPredicate isUsed) {
     TableSpace space = inventory.space();

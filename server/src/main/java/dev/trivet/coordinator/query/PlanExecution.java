@@ -275,6 +275,7 @@ final class PlanExecution {
         beginCheckpoints(fragment, resources.workers()),
         isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
+        isLast && request.target() instanceof ResultLoad,
         isLast
             && request.target() == null
             && ResultFetcher.favorsCompression(
