@@ -37,6 +37,8 @@ final class LogDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
   private static final String DIRECTORY_NAME = RaftMember.GROUP_DIRECTORY_NAME + "/current";
   private static final Pattern OPEN_SEGMENT_NAME = Pattern.compile("log_inprogress_(\\d+)");
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("log_(?:inprogress_)?(?<start>\\d+)(?:-(?<end>\\d+))?");
 
   /** Ratis would take a segment's name with any suffix for a segment. */
   private static final String COPY_NAME = DIRECTORY_NAME + "/segment-copy";
@@ -63,8 +65,9 @@ final class LogDirectory {
    * Returns the entries that Ratis would keep, in order, and truncates none. Throws if a later
    * release has written one, or if an intact entry follows a corrupt one and so may have been
    * acknowledged. The remains of a {@linkplain #findTornIndex torn write} are no corruption.
+   * Neither is a gap that ends by {@code snapshotIndex}: the result then starts after it.
    */
-  List<EntryChecksum> listEntries() throws IOException {
+  List<EntryChecksum> listEntries(long snapshotIndex) throws IOException {
     List<EntryChecksum> entries = new ArrayList<>();
     List<LogSegmentPath> segments = listSegments();
     int unreachableCount = 0;
@@ -90,13 +93,16 @@ final class LogDirectory {
       }
     }
     entries.sort(Comparator.comparingLong(EntryChecksum::index));
+    int startOffset = 0;
     for (int offset = 1; offset < entries.size(); offset++) {
-      long expectedIndex = entries.getFirst().index() + offset;
-      if (entries.get(offset).index() != expectedIndex) {
+      long index = entries.get(offset).index();
+      long expectedIndex = entries.get(offset - 1).index() + 1;
+      if (index > expectedIndex && index <= snapshotIndex + 1) {
+        startOffset = offset;
+      } else if (index != expectedIndex) {
         throw new TrivetException(
             SqlState.DATA_CORRUPTED,
-            "the log continues at index %d; expected %d"
-                .formatted(entries.get(offset).index(), expectedIndex));
+            "the log continues at index %d; expected %d".formatted(index, expectedIndex));
       }
     }
     if (unreachableCount > 0) {
@@ -104,7 +110,44 @@ final class LogDirectory {
           SqlState.DATA_CORRUPTED,
           "%d intact log entries follow a corrupt one".formatted(unreachableCount));
     }
-    return entries;
+    return entries.subList(startOffset, entries.size());
+  }
+
+  /**
+   * Makes the segments match {@code entries}, which {@link #listEntries} has returned.
+   *
+   * <p>Ratis truncates a segment before it renames it, and a crash between the two leaves the old
+   * last index in the name. Ratis opens such a file, but its purge fails, which later leaves a gap.
+   * So this renames it, and deletes the segments before a gap.
+   */
+  void repairSegments(List<EntryChecksum> entries) throws IOException {
+    if (entries.isEmpty()) {
+      return;
+    }
+    long nextIndex = entries.getLast().index() + 1;
+    for (LogSegmentPath segment : listSegments().reversed()) {
+      String fileName = String.valueOf(segment.getPath().getFileName());
+      Matcher name = SEGMENT_NAME.matcher(fileName);
+      if (!name.matches()) {
+        continue;
+      }
+      long startIndex = Long.parseLong(name.group("start"));
+      String endText = name.group("end");
+      if (startIndex < entries.getFirst().index() && nextIndex <= entries.getFirst().index()) {
+        LOG.warn("deleting {}, which precedes a gap that the snapshot covers", segment.getPath());
+        disk.delete(DIRECTORY_NAME + "/" + fileName);
+        disk.syncDirectory(DIRECTORY_NAME);
+      } else if (endText != null
+          && startIndex < nextIndex
+          && nextIndex <= Long.parseLong(endText)
+          && readSegment(segment, _ -> {}) == nextIndex - startIndex) {
+        String newName = "log_" + startIndex + "-" + (nextIndex - 1);
+        LOG.warn("renaming the truncated segment {} to {}", segment.getPath(), newName);
+        disk.rename(DIRECTORY_NAME + "/" + fileName, DIRECTORY_NAME + "/" + newName);
+        disk.syncDirectory(DIRECTORY_NAME);
+      }
+      nextIndex = Math.min(nextIndex, startIndex);
+    }
   }
 
   /** Returns every entry whose checksum is right, wherever it lies in a segment. */

@@ -117,9 +117,11 @@ final class RaftMember implements AutoCloseable {
         new CatalogStateMachine(disk, logDirectory, stateFile, followers::triggerHeartbeats);
     sizeLimit = new CatalogSizeLimit(stateMachine::getImage);
     logDirectory.rewriteLastSegments();
-    List<EntryChecksum> entries = logDirectory.listEntries();
-    checkLogRange(entries, stateMachine.getStateMachineStorage());
+    SnapshotStore snapshots = stateMachine.getStateMachineStorage();
+    List<EntryChecksum> entries = logDirectory.listEntries(snapshots.getLatestIndex());
+    checkLogRange(entries, snapshots);
     history = new HistoryGuard(transport.getNodeId(), disk, stateMachine, entries);
+    logDirectory.repairSegments(entries);
     guard = new RestartGuard(transport, disk, history::summarizeLog, peerIds, electionTimeout);
     stateFile.restoreRatisFiles(
         entries.isEmpty()

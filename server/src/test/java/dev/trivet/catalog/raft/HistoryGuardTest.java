@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -171,7 +172,8 @@ class HistoryGuardTest extends RaftGroupFixture {
   }
 
   private List<EntryChecksum> listEntries() throws IOException {
-    return new LogDirectory(new Disk(directory.resolve(FIRST))).listEntries();
+    return new LogDirectory(new Disk(directory.resolve(FIRST)))
+        .listEntries(RaftLog.INVALID_LOG_INDEX);
   }
 
   private LogPosition requestPosition(List<EntryChecksum> entries) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.junit.jupiter.api.Test;
 
 /** What a member has synced when it acknowledges an entry. */
@@ -50,7 +51,7 @@ class LogSyncTest extends FollowerFixture {
     assertThat(isAcknowledged(sendEntry(1, 1))).isTrue();
     Files.write(oldInode, deviceBytes);
 
-    assertThat(new LogDirectory(disk).listEntries())
+    assertThat(new LogDirectory(disk).listEntries(RaftLog.INVALID_LOG_INDEX))
         .map(EntryChecksum::index)
         .containsExactly(0L, 1L);
   }

@@ -20,6 +20,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
@@ -189,6 +190,7 @@ class TornWriteTest extends FollowerFixture {
   }
 
   private List<Long> listIndexes() throws IOException {
-    return new LogDirectory(disk).listEntries().stream().map(EntryChecksum::index).toList();
+    return new LogDirectory(disk)
+        .listEntries(RaftLog.INVALID_LOG_INDEX).stream().map(EntryChecksum::index).toList();
   }
 }
