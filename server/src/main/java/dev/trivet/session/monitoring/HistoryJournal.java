@@ -45,6 +45,9 @@ final class HistoryJournal implements AutoCloseable {
   /** The files that may exist. After the construction, only {@code executor} uses it. */
   private final Set<String> writtenNames = new HashSet<>();
 
+  /** The latest change that exceeded {@code writeTimeout}. Later ones are queued behind it. */
+  private volatile CompletableFuture<Void> overdueChange = CompletableFuture.completedFuture(null);
+
   HistoryJournal(Disk disk, Duration writeTimeout) {
     this.disk = disk;
     this.writeTimeout = writeTimeout;
@@ -55,9 +58,9 @@ final class HistoryJournal implements AutoCloseable {
   }
 
   /**
-   * Returns once {@code entry} is durable, or after {@code writeTimeout}. A batch removes its
-   * entries from the buffer before it deletes their files, so no file is left of an entry that
-   * {@code isUnstored} finds in the buffer.
+   * Returns once {@code entry} is durable, or after {@code writeTimeout}, or at once while {@link
+   * #overdueChange} is incomplete. A batch removes its entries from the buffer before it deletes
+   * their files, so no file is left of an entry that {@code isUnstored} finds in the buffer.
    */
   void writeEntry(HistoryEntry entry, BooleanSupplier isUnstored) {
     byte[] bytes = Serialization.toBytes(entry.toStored());
@@ -145,7 +148,9 @@ final class HistoryJournal implements AutoCloseable {
                       LOG.warn("Cannot write to {}: {}", DIRECTORY, error.getMessage());
                     }
                   });
-      boolean _ = Futures.awaitQuietly(List.of(result), writeTimeout);
+      if (overdueChange.isDone() && !Futures.awaitQuietly(List.of(result), writeTimeout)) {
+        overdueChange = result;
+      }
     } catch (RejectedExecutionException | TrivetException _) {
       // The node is stopping. A statement that has committed must not report an error.
     }

@@ -8,6 +8,7 @@ import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.DiskFault;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.session.Services;
@@ -96,6 +97,20 @@ class AuditDurabilityTest {
       startCoordinator();
       assertHistoryHas(GRANTS, GRANT);
       cluster.cutPower(List.of(COORDINATOR));
+    }
+  }
+
+  /** Bug 3462. With a wait of 1 s for each row, the script would take 500 s. */
+  @Test
+  void stalledJournalDelaysATransactionOnlyOnce(@TempDir Path directory) throws SQLException {
+    Disk disk = new Disk(directory);
+    try (HistoryJournal journal = new HistoryJournal(disk, Duration.ofSeconds(1))) {
+      disk.setFault(DiskFault.STALLED);
+      cluster.getCoordinator(COORDINATOR).getSessions().getQueryHistory().setJournal(journal);
+      try (SqlClient client = new SqlClient(cluster.connect())) {
+        client.connection().setNetworkTimeout(Runnable::run, 60_000);
+        client.execute("COMMENT ON TABLE orders IS 'a';".repeat(500));
+      }
     }
   }
 
