@@ -2,7 +2,6 @@ package dev.trivet.session;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.coordinator.export.ExportCommitter;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.pgcatalog.ParameterType;
 import dev.trivet.plan.Expression.Constant;
@@ -262,8 +261,9 @@ public final class Session implements AutoCloseable {
    * the whole request, so after a COMMIT it must not say that nothing was applied.
    */
   public TrivetException explainDisconnect(TrivetException fatal) {
-    if (state.activity().hasJustExported() && fatal.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
-      return ExportCommitter.createLateError(fatal);
+    if (state.activity().findExternalEffect().isPresent()
+        && fatal.getSqlState() == SqlState.ADMIN_SHUTDOWN) {
+      return explainLateError(fatal);
     }
     return hasCommittedInRequest && fatal.getSqlState() == SqlState.ADMIN_SHUTDOWN
         ? new TrivetException(
@@ -276,7 +276,7 @@ public final class Session implements AutoCloseable {
   /** Records that the session waits for its client's next request. */
   public void markIdle() {
     hasCommittedInRequest = false;
-    state.activity().setJustExported(false);
+    state.activity().setExternalEffect(null);
     state.activity().recordIdleState(state);
   }
 
@@ -319,17 +319,29 @@ public final class Session implements AutoCloseable {
     return state.login().findRevocation(state.getServices().catalog().getLocalState()).isEmpty();
   }
 
-  /** Any other SQLSTATE would tell the client that the export has deleted its files. */
+  /** After an external effect, any SQLSTATE but 08007 would tell the client that there is none. */
+  private TrivetException explainLateError(TrivetException error) {
+    return state
+        .activity()
+        .findExternalEffect()
+        .filter(_ -> error.getSqlState() != SqlState.TRANSACTION_RESOLUTION_UNKNOWN)
+        .map(
+            effect ->
+                new TrivetException(
+                    SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
+                    error.getMessage() + ", after " + effect,
+                    error))
+        .orElse(error);
+  }
+
   private void runCancellable(Runnable action) {
     long startNanos = System.nanoTime();
     beganWithAccess = hasAccess();
     try {
       cancellation.runStatement(state.settings().getStatementTimeout(), usedTime, action);
     } catch (TrivetException error) {
-      if (state.activity().hasJustExported()
-          && (error.getSqlState() == SqlState.QUERY_CANCELED
-              || error.getSqlState() == SqlState.ADMIN_SHUTDOWN)) {
-        throw ExportCommitter.createLateError(error);
+      if (state.activity().findExternalEffect().isPresent()) {
+        throw explainLateError(error);
       }
       if (error.getSqlState() == SqlState.QUERY_CANCELED) {
         // A revocation cancels the statement, and its error names the cause.
@@ -346,6 +358,7 @@ public final class Session implements AutoCloseable {
   private void runPreparation(String sql, Runnable action) {
     usedTime = Duration.ZERO;
     hasExecuted = false;
+    state.activity().setExternalEffect(null);
     runLogged(new QueryRecord(state, sql), action);
   }
 
@@ -411,7 +424,7 @@ public final class Session implements AutoCloseable {
       usedTime = Duration.ZERO;
     }
     hasExecuted = true;
-    state.activity().setJustExported(false);
+    state.activity().setExternalEffect(null);
     state.accessLease().beginStatement();
     QueryRecord record = new QueryRecord(state, statement);
     state.activity().recordStatement(state, record.getRedactedText());

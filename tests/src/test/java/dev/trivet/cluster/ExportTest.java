@@ -154,6 +154,54 @@ class ExportTest extends ExportFixture {
     assertComplete(location, "1|1");
   }
 
+  /** Bug 3461. The commit of the INSERT fails after the files are complete. */
+  @Test
+  void failureAfterAnExportOrBackupIsNoDefiniteError() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    StoreLocation export = locateDirectory("export");
+    StoreLocation backup = locateDirectory("backup");
+    String insert = "INSERT INTO export_log VALUES (1); ";
+
+    failCommitAfterObject(export, "_SUCCESS");
+    getClient().assertError(insert + createCall(export, "SELECT 1"), "08007", "_SUCCESS");
+    assertComplete(export, "1|1");
+
+    failCommitAfterObject(backup, "manifests");
+    getClient().assertError(insert + "CALL trivet.backup('" + backup + "')", "08007", "manifest");
+    assertThat(backup.openStore().listObjects("manifests")).hasSize(1);
+  }
+
+  @Test
+  void errorOfTheStatementAfterAnExportKeepsItsSqlState() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    getClient()
+        .assertError(createCall(locateDirectory("next"), "SELECT 1") + "; TABLE missing", "42P01");
+  }
+
+  /** Creates export_log, and drops it during the next commit that follows object {@code name}. */
+  private void failCommitAfterObject(StoreLocation location, String name) throws SQLException {
+    executeSql("CREATE TABLE export_log (id int)");
+    FutureTask<Boolean> drop =
+        new FutureTask<>(
+            () -> {
+              try (SqlClient other = new SqlClient(cluster.connect())) {
+                other.execute("DROP TABLE export_log");
+                return true;
+              }
+            });
+    cluster
+        .getNode("worker-0")
+        .getTransport()
+        .setRequestInterceptor(
+            request -> {
+              if (request instanceof ConfirmLoad
+                  && Files.exists(Path.of(location.toString(), name))) {
+                drop.run();
+                boolean _ = Futures.await(drop);
+              }
+            });
+  }
+
   @Test
   @Tag("external")
   void everyTypeIsReadByPyarrow() throws Exception {

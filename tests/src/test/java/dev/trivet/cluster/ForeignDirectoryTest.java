@@ -7,11 +7,14 @@ import dev.trivet.benchmark.Jdbc;
 import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.Change;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.disk.DiskFault;
+import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.file.HistoryFile;
+import dev.trivet.storage.table.StorageMessages.ReleaseForeignFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +78,28 @@ class ForeignDirectoryTest extends LoadFixture {
     cluster.waitUntilReady();
     assertThat(queryStrings(FOREIGN_NODES)).isEmpty();
     assertLoads(0, 1);
+  }
+
+  /** Bug 3461. */
+  @Test
+  void releaseThatFailsAfterADeletionIsNoDefiniteError() throws Exception {
+    startClusterWithTable(InProcessOptions.ofWorkers(2));
+    commitLoad(0);
+    backUpNodes(List.of(COORDINATOR));
+    commitLoad(1);
+    startWorkersAndAssertKept(rollBackCatalog());
+    Transport transport = cluster.getNode("worker-1").getTransport();
+    transport.setRequestInterceptor(
+        request -> {
+          if (request instanceof ReleaseForeignFiles) {
+            throw new TrivetException(SqlState.IO_ERROR, "injected");
+          }
+        });
+
+    SqlClient.assertFailure(() -> executeSql(RELEASE), "08007", "injected", "repeat the call");
+    transport.setRequestInterceptor(_ -> {});
+    releaseFiles();
+    assertLoads(0);
   }
 
   @Test

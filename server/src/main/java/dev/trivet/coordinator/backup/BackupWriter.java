@@ -72,8 +72,11 @@ public final class BackupWriter {
     archive = new SectionArchive(location, manifest.clusterId());
   }
 
-  /** {@code sequence} is from {@link ManifestStore#findNextSequence}, before the snapshot. */
-  public CopyCounts writeBackup(long sequence) {
+  /**
+   * {@code sequence} is from {@link ManifestStore#findNextSequence}, before the snapshot. Runs
+   * {@code onCommit} if the manifest may remain, even if this then throws.
+   */
+  public CopyCounts writeBackup(long sequence, Runnable onCommit) {
     snapshot.checkNotBehind();
 
     ManifestStore manifests = new ManifestStore(archive.location());
@@ -81,7 +84,17 @@ public final class BackupWriter {
     try {
       WorkerRetry.runWithRetries(
           transport, membership, id -> copySections(id, ManifestStore.getMarkerName(name)));
-      manifests.writeManifest(name, manifest);
+      Futures.checkInterrupted();
+      try {
+        manifests.writeManifest(name, manifest);
+      } catch (TrivetException error) {
+        // A cancellation does not wait for the write. Any other failure deletes the manifest.
+        if (error.getSqlState() == SqlState.QUERY_CANCELED) {
+          onCommit.run();
+        }
+        throw error;
+      }
+      onCommit.run();
     } finally {
       manifests.endBackup(name);
     }

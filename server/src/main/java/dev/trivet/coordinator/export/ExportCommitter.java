@@ -89,33 +89,18 @@ public final class ExportCommitter implements AutoCloseable {
     return markerName;
   }
 
-  /**
-   * Runs {@code onCommit} if the export has passed its commit point, even if this then throws. A
-   * failure of the store after that point gives 08007.
-   */
+  /** Runs {@code onCommit} if the export has passed its commit point, even if this then throws. */
   public void commitFiles(ExportedFiles files, Runnable onCommit) {
     try {
       publishFiles(files);
     } catch (TrivetException error) {
-      // The session translates a cancellation, and without the marker no file is known to remain.
-      if (!abortIfOpen() && error.getSqlState() != SqlState.QUERY_CANCELED && !isMarkerMissing) {
-        throw createLateError(error);
-      }
-      throw error;
-    } finally {
-      if (!abortIfOpen()) {
+      // Without the marker no file is known to remain.
+      if (!abortIfOpen() && (error.getSqlState() == SqlState.QUERY_CANCELED || !isMarkerMissing)) {
         onCommit.run();
       }
+      throw error;
     }
-  }
-
-  /** Returns the error of a statement that {@code cause} has ended after the commit point. */
-  public static TrivetException createLateError(TrivetException cause) {
-    return new TrivetException(
-        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-        cause.getMessage()
-            + ", after the export had begun to publish _SUCCESS: the export is complete if that file is there",
-        cause);
+    onCommit.run();
   }
 
   /** Returns whether the export is aborted, so that it will never publish {@code _SUCCESS}. */

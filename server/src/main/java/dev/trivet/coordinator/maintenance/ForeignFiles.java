@@ -37,8 +37,9 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
    * Deletes the foreign loads of the workers that are up, and returns once the leader has noticed.
    *
    * @param lostTableNames the tables that may lack sections
+   * @param onDeletion runs before the first worker is told to delete files
    */
-  public void releaseFiles(List<String> lostTableNames) {
+  public void releaseFiles(List<String> lostTableNames, Runnable onDeletion) {
     membership.awaitStableView();
     CatalogState earlier = readState();
     ClusterInventory inventory =
@@ -49,6 +50,7 @@ public record ForeignFiles(Catalog catalog, Membership membership, Transport tra
     List<String> nodeIds = detector.listWorkers(WorkerVerdict.FOREIGN);
     if (!nodeIds.isEmpty()) {
       checkTablesAreStored(state, detector.getMissingLoadIds(), lostTableNames);
+      onDeletion.run();
     }
     for (String nodeId : nodeIds) {
       List<Long> loadIds = inventory.findForeignLoads(nodeId, state.history());

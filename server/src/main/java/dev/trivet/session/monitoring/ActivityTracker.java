@@ -19,7 +19,7 @@ public final class ActivityTracker {
   private @Nullable Long queryStartMicros;
   private String query = "";
   private volatile @Nullable SessionActivity activity;
-  private volatile boolean hasJustExported;
+  private volatile @Nullable String externalEffect;
 
   /** Returns nothing until the login has ended. */
   public Optional<SessionActivity> findActivity() {
@@ -77,12 +77,13 @@ public final class ActivityTracker {
     return ChronoUnit.MICROS.between(Instant.EPOCH, time);
   }
 
-  /** Returns whether the request's latest statement has published files that no failure deletes. */
-  public boolean hasJustExported() {
-    return hasJustExported;
+  /** Describes what the request's latest statement has done that no failure undoes, if anything. */
+  public Optional<String> findExternalEffect() {
+    return Optional.ofNullable(externalEffect);
   }
 
-  public void setJustExported(boolean value) {
-    hasJustExported = value;
+  /** {@code description} follows "after" in the message of any later error of the statement. */
+  public void setExternalEffect(@Nullable String description) {
+    externalEffect = description;
   }
 }

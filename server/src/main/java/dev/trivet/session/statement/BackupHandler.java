@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 
 /** CALL trivet.backup. It copies the committed state, and no rollback undoes it. */
 record BackupHandler(Statement.Call call) implements StatementHandler {
+  private static final String EFFECT =
+      "the backup had begun to write its manifest: the backup is complete if that file is there";
   private static final List<ResultColumn> COLUMNS =
       Stream.of("snapshot_time", "copied_file_count", "copied_bytes", "reused_bytes")
           .map(name -> ResultColumn.of(name, DataType.TEXT))
@@ -51,7 +53,8 @@ record BackupHandler(Statement.Call call) implements StatementHandler {
                   services.transactions(),
                   snapshot,
                   location)
-              .writeBackup(sequence);
+              .writeBackup(
+                  sequence, () -> context.getSession().activity().setExternalEffect(EFFECT));
       Instant time = Retention.toInstant(snapshot.getState().retention().commitMicros());
       return Result.ofStrings(
           "CALL",

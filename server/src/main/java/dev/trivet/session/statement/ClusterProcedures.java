@@ -30,6 +30,8 @@ record ClusterProcedures(Statement.Call call) implements StatementHandler {
   private static final String SPLIT_BUCKETS = "trivet.split_buckets";
   private static final String RELEASE_FOREIGN_FILES = "trivet.release_foreign_files";
   private static final String MEASURE_NODES = "trivet.measure_nodes";
+  private static final String RELEASE_EFFECT =
+      "the workers had been told to delete their foreign files: repeat the call";
   private static final Duration MEASUREMENT_TIMEOUT = Duration.ofSeconds(60);
   private static final List<ResultColumn> FOOTPRINT_COLUMNS =
       Stream.of(
@@ -73,7 +75,9 @@ record ClusterProcedures(Statement.Call call) implements StatementHandler {
       case RETIRE_WORKERS -> resizer.retireWorkers(bindNames(context));
       case RELEASE_FOREIGN_FILES ->
           new ForeignFiles(services.catalog(), services.membership(), services.transport())
-              .releaseFiles(bindNames(context));
+              .releaseFiles(
+                  bindNames(context),
+                  () -> context.getSession().activity().setExternalEffect(RELEASE_EFFECT));
       default -> resizer.splitBuckets();
     }
     return Result.ofTag("CALL");

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 /** CALL trivet.export. No rollback undoes it. */
 record ExportHandler(Statement.Call call) implements StatementHandler {
   private static final String QUERY_OPTION = "query";
+  private static final String EFFECT =
+      "the export had begun to publish _SUCCESS: the export is complete if that file is there";
   private static final int SPARE_BYTES_PER_WRITER_BYTE = 8;
   private static final List<ResultColumn> COLUMNS =
       Stream.of("row_count", "file_count", "size_bytes")
@@ -64,7 +66,7 @@ record ExportHandler(Statement.Call call) implements StatementHandler {
                 .findWorkerFiles()
                 .orElseGet(() -> uploadResult(result, target, context.getSession().memory()));
       }
-      committer.commitFiles(files, () -> context.getSession().activity().setJustExported(true));
+      committer.commitFiles(files, () -> context.getSession().activity().setExternalEffect(EFFECT));
     }
     record.setRowCount(files.rowCount());
     return Result.ofStrings(
