@@ -8,6 +8,6 @@
 
 **Fix.** It gives 22008, as the same cast of a column does.
 
-**Test.** `errors.sql`.
+**Test.** `DocumentedDifferenceTest.roundingBeyondTheLargestIntervalFails`.
 
 **Cost.** None.

@@ -23,10 +23,6 @@ SELECT count(*) FROM e a JOIN e b ON a.id = b.id / b.divisor;
 --> ERROR 22012: division by zero
 SELECT '2026-02-30'::date;
 --> ERROR 22008: date/time field value out of range: "2026-02-30"
-SELECT interval '2562047788:00:54.775807' second(2);
---> ERROR 22008: interval out of range
-SELECT '-2562047788:00:54.775807'::interval(0);
---> ERROR 22008: interval out of range
 
 SELECT sum(CASE WHEN divisor <> 0 THEN id / divisor ELSE -1 END) FROM e;
 --> 4949

@@ -30,6 +30,13 @@ class DocumentedDifferenceTest extends SqlClientTestBase {
     client.assertError("SELECT trunc(n * 1.5, n * 150) FROM generate_series(1, 2) n", "54000");
   }
 
+  /** Bug 3422. */
+  @Test
+  void roundingBeyondTheLargestIntervalFails() {
+    client.assertError("SELECT interval '2562047788:00:54.775807' second(2)", "22008");
+    client.assertError("SELECT '-2562047788:00:54.775807'::interval(0)", "22008");
+  }
+
   @Test
   void systemTypesAreOnlyForCasts() {
     client.assertError("CREATE TABLE named (a name)", "0A000");
