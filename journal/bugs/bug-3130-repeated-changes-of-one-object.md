@@ -30,7 +30,7 @@ The sample and the frequent values can differ if an entry has three or more grou
 
 - Separate revocations on one object, if each grantee has passed the privilege on. A fix needs a search of only the dependent grants, and was not tried.
 - Separate revocations of one owner's default privileges, `DROP OWNED` statements, or dropped columns of one table.
-- Grants or revocations on many objects, if an `ALTER` or a `DROP` follows each statement, or if the objects have over 2 million grants together. Only each object's grants have a limit.
+- Grants or revocations on many objects, if an `ALTER` or a `DROP` follows each statement, or if the objects have over 100,000 grants together. Only each object's grants have a limit.
 - A restore of roles that are nested thousands deep, because each membership searches for a cycle.
 
 A drop or a restore takes linear time, about 0.1 s for 1,000 tables of 50 columns, and only the catalog's size bounds their number.
@@ -39,4 +39,4 @@ A drop or a restore takes linear time, about 0.1 s for 1,000 tables of 50 column
 `DeferredEditsTest` compares one entry of random changes with an entry for each.
 `CatalogLimitTest.commitThatWouldStallTheCatalogIsRefused` expected the refusal of 4,500 memberships of one role. It now expects them to commit, and a chain of 1,500 nested roles to be refused.
 
-**Cost.** The two limits. A commit with DDL, or with several groups of loads, applies its changes once more on its coordinator. The working copies of an entry's grants take up to about 100 MB, besides those that it adds.
+**Cost.** The two limits. A commit with DDL, or with several groups of loads, applies its changes once more on its coordinator. The working copies of an entry's grants take up to about 14 MB ([bug 3590](bug-3590-working-copies-exhaust-the-heap.md)).

@@ -10,8 +10,11 @@ import java.util.Set;
  * Until {@link #finishEdits}, the objects and their index lack the deferred edits.
  */
 final class GrantsEditor {
-  /** Bounds the heap of the working copies to about 100 MB. Further objects get none. */
-  private static final int MAX_COPIED_GRANT_COUNT = 2_000_000;
+  /**
+   * Bounds the working copies, with the grants added to them, to about 14 MB. Each session applies
+   * its own changes, outside its memory account. Beyond this count, each edit copies its object.
+   */
+  private static final int MAX_COPIED_GRANT_COUNT = 100_000;
 
   private final ObjectEditor objects;
   private final EntryCost cost;
@@ -55,7 +58,7 @@ final class GrantsEditor {
     if (editor == null) {
       return tryStartEditor(object, edit);
     }
-    if (editor.tryApplyEdit(edit)) {
+    if (tryApplyEdit(editor, edit)) {
       return true;
     }
     editorsByObject.remove(object.id());
@@ -80,14 +83,23 @@ final class GrantsEditor {
         || copiedGrantCount + acl.grants().size() > MAX_COPIED_GRANT_COUNT) {
       return false;
     }
+    // A copy that rejects the edit counts too, which bounds the wasted time.
+    copiedGrantCount += acl.grants().size();
     AclEditor editor = AclEditor.copyAcl(acl, object.getOwnerId());
-    if (editor == null || !editor.tryApplyEdit(edit)) {
+    if (editor == null || !tryApplyEdit(editor, edit)) {
       return false;
     }
     cost.countEdit(object);
-    copiedGrantCount += acl.grants().size();
     editorsByObject.put(object.id(), editor);
     return true;
+  }
+
+  private boolean tryApplyEdit(AclEditor editor, AclEdit edit) {
+    if (edit.revoke()) {
+      return editor.tryApplyEdit(edit);
+    }
+    copiedGrantCount += edit.grants().size();
+    return copiedGrantCount <= MAX_COPIED_GRANT_COUNT && editor.tryApplyEdit(edit);
   }
 
   private void storeAcl(long objectId, AclEditor editor) {
