@@ -15,5 +15,4 @@ So either the created table, or each later statement, has the columns of a seria
 `refusesCopyAfterAGrantRedirectsTheSourceName`, and four cases of `refusesCommitThatReliesOnAChangedFact`.
 
 **Cost.** Changes of two unrelated names can give 40001: one that was read before the creation, and one after it. A swap for a table with the same
-columns no longer does. A transaction compares its names after each concurrent commit, and retains up to 16 states. If it has seen more such changes and
-has created a table, any further read or load of a committed relation gives 40001.
+columns no longer does. A transaction compares its names after each concurrent commit, and retains up to 16 states. It [merges further ones](bug-3601-state-limit-fails-an-unchanged-table.md).

@@ -288,6 +288,65 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
   }
 
   @Test
+  void loadsAnUnchangedTableAfterManyDropsOfCopiedTables() throws SQLException {
+    copyAndDropTables(20);
+    executeSql(user, "COMMIT");
+    user.assertRows("SELECT count(*) FROM archive", "20");
+  }
+
+  @Test
+  void refusesCopyOfColumnsThatOnlyAMergedStateHad() throws SQLException {
+    copyAndDropTables(20);
+    executeSql(client, "ALTER TABLE orders RENAME price TO tax");
+    executeSql(user, "CREATE TABLE copy (LIKE @b.orders)");
+    executeSql(client, "ALTER TABLE orders RENAME tax TO price; ALTER TABLE @b.orders DROP price");
+    user.assertError("INSERT INTO copy TABLE orders; COMMIT", "40001");
+  }
+
+  /** Leaves the user's transaction open. */
+  private void copyAndDropTables(int tableCount) throws SQLException {
+    for (int index = 0; index < tableCount; index++) {
+      executeSql(user, "CREATE TABLE stage%d AS SELECT 1 AS id".formatted(index));
+    }
+    executeSql(user, "BEGIN");
+    for (int index = 0; index < tableCount; index++) {
+      executeSql(user, "CREATE TABLE copy%d AS TABLE stage%d".formatted(index, index));
+      executeSql(client, "DROP TABLE stage" + index);
+      executeSql(user, "INSERT INTO archive TABLE copy" + index);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 AS id, 5 AS price | id, price | true
+          1 AS id, 5.5 AS price | id, price | false
+          1 AS id, 5 AS price | id, price + 0.5 AS price | false
+          1 AS id, 5 AS price | price, id | false
+          """)
+  void comparesTheColumnsOfRebuiltViews(String tableColumns, String viewColumns, boolean commits)
+      throws SQLException {
+    String buildSql =
+        """
+        CREATE TABLE source AS SELECT %s; CREATE VIEW inner_view AS SELECT %s FROM source;
+        CREATE VIEW outer_view AS TABLE inner_view; GRANT SELECT ON outer_view TO @user\
+        """;
+    executeSql(client, buildSql.formatted("1 AS id, 5 AS price", "id, price"));
+    executeSql(user, "BEGIN; CREATE TABLE copy AS TABLE outer_view");
+    executeSql(
+        client, "DROP TABLE source CASCADE; " + buildSql.formatted(tableColumns, viewColumns));
+    String copySql = "INSERT INTO copy TABLE outer_view; COMMIT";
+    if (commits) {
+      executeSql(user, copySql);
+      user.assertRows("TABLE copy", "1|5", "1|5");
+    } else {
+      user.assertError(copySql, "40001");
+    }
+  }
+
+  @Test
   void refusesCopyAfterAGrantRedirectsTheSourceName() throws SQLException {
     executeSql(
         client, "ALTER TABLE orders DROP price, ADD tax int; REVOKE USAGE ON SCHEMA @a FROM @user");

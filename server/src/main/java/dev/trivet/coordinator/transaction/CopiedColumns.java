@@ -6,9 +6,6 @@ import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.StoredRelation;
-import dev.trivet.catalog.Table;
-import dev.trivet.catalog.View;
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.HashMap;
@@ -17,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a table that a transaction creates from exchanging rows by position with a relation whose
@@ -29,14 +27,13 @@ import java.util.Set;
  * determines its columns, so the relations that it reads need no check.
  */
 final class CopiedColumns {
-  /** Limits the heap that a long transaction retains. */
+  /** This and the next constant limit the heap that a long transaction retains. */
   private static final int MAX_STATE_COUNT = 16;
+
+  private static final int MAX_CHANGED_NAME_COUNT = 100_000;
 
   /** The role {@code roleId} needs USAGE on the schema, unless it is {@link ObjectIds#NONE}. */
   private record Name(String schemaName, String relationName, long roleId) {}
-
-  /** A view stores no types, but keeps them for as long as its id. */
-  private record Columns(List<String> names, List<DataType> types, long viewId) {}
 
   /** By the id of the found relation, each name that a lookup has tried. */
   private final Map<Long, Set<Name>> triedNames = new HashMap<>();
@@ -46,10 +43,14 @@ final class CopiedColumns {
 
   /**
    * By version, the last state before each change of the columns of one of {@link #readNames}. The
-   * states beyond {@link #MAX_STATE_COUNT} are represented by the empty one, in which every name
-   * has other columns.
+   * states beyond {@link #MAX_STATE_COUNT} are in {@link #mergedStates}.
    */
   private final Map<Long, OutdatedState> outdatedStates = new HashMap<>();
+
+  private @Nullable MergedStates mergedStates;
+
+  /** The role ids of all names so far. */
+  private final Set<Long> roleIds = new HashSet<>(Set.of(ObjectIds.NONE));
 
   /** {@code creationCount} is the lowest of the changed names in {@link #readNames}. */
   private record OutdatedState(CatalogState state, int creationCount) {}
@@ -68,12 +69,11 @@ final class CopiedColumns {
     CatalogState previous = statementState;
     statementState = committedState;
     if (previous.version() != committedState.version()) {
-      readNames.forEach(
-          (name, count) -> {
-            if (hasOtherColumns(name, previous)) {
-              addOutdatedState(previous, count);
-            }
-          });
+      readNames.entrySet().stream()
+          .filter(entry -> hasOtherColumns(entry.getKey(), previous, committedState))
+          .mapToInt(Map.Entry::getValue)
+          .min()
+          .ifPresent(count -> addOutdatedState(previous, count));
     }
   }
 
@@ -82,6 +82,7 @@ final class CopiedColumns {
   }
 
   void recordLookup(NameLookup lookup) {
+    roleIds.add(lookup.access().getRole().id());
     Set<Name> names = triedNames.computeIfAbsent(lookup.relationId(), _ -> new HashSet<>());
     for (String schemaName : lookup.triedSchemaNames()) {
       names.add(new Name(schemaName, lookup.name(), lookup.access().getRole().id()));
@@ -102,25 +103,36 @@ final class CopiedColumns {
         continue;
       }
       for (Name name : collectNames(relationId)) {
-        if (hasOtherColumns(name, outdated.state)) {
-          throw new TrivetException(
-              SqlState.SERIALIZATION_FAILURE,
-              "another transaction has altered or replaced relation \"%s\", and this one has created a table from earlier columns"
-                  .formatted(name.relationName));
+        if (hasOtherColumns(name, outdated.state, statementState)) {
+          throw createConflict(name);
         }
+      }
+    }
+    if (mergedStates != null && mergedStates.creationCount < creationCount) {
+      for (Name name : collectNames(relationId)) {
+        mergedStates.checkName(name, statementState);
       }
     }
   }
 
+  private static TrivetException createConflict(Name name) {
+    return new TrivetException(
+        SqlState.SERIALIZATION_FAILURE,
+        "another transaction has altered or replaced relation \"%s\", and this one has created a table from earlier columns"
+            .formatted(name.relationName));
+  }
+
   private void addOutdatedState(CatalogState previous, int count) {
-    CatalogState state =
-        outdatedStates.size() < MAX_STATE_COUNT || outdatedStates.containsKey(previous.version())
-            ? previous
-            : CatalogState.EMPTY;
-    outdatedStates.merge(
-        state.version(),
-        new OutdatedState(state, count),
-        (first, second) -> first.creationCount <= second.creationCount ? first : second);
+    if (outdatedStates.size() < MAX_STATE_COUNT || outdatedStates.containsKey(previous.version())) {
+      outdatedStates.merge(
+          previous.version(),
+          new OutdatedState(previous, count),
+          (first, second) -> first.creationCount <= second.creationCount ? first : second);
+    } else if (mergedStates == null) {
+      mergedStates = new MergedStates(previous, count, roleIds);
+    } else {
+      mergedStates.addState(previous, count);
+    }
   }
 
   /** Includes the committed name, which this transaction may have changed. */
@@ -138,11 +150,15 @@ final class CopiedColumns {
     return names;
   }
 
-  private boolean hasOtherColumns(Name name, CatalogState earlierState) {
-    return !findColumns(name, earlierState).equals(findColumns(name, statementState));
+  private static boolean hasOtherColumns(Name name, CatalogState first, CatalogState second) {
+    Optional<Long> firstId = findRelationId(name, first);
+    Optional<Long> secondId = findRelationId(name, second);
+    return (firstId.isPresent() && secondId.isPresent())
+        ? !new ColumnComparison(first, second).hasSameColumns(firstId.get(), secondId.get())
+        : (firstId.isPresent() || secondId.isPresent());
   }
 
-  private static Optional<Columns> findColumns(Name name, CatalogState state) {
+  private static Optional<Long> findRelationId(Name name, CatalogState state) {
     return state
         .database()
         .findSchema(name.schemaName)
@@ -153,14 +169,57 @@ final class CopiedColumns {
                     || new Precondition.RetainedPrivilege(
                             name.roleId, relation.getSchemaId(), Privilege.USAGE)
                         .holdsIn(state))
-        .map(CopiedColumns::getColumns);
+        .map(StoredRelation::id);
   }
 
-  private static Columns getColumns(StoredRelation relation) {
-    return switch (relation) {
-      case Table table ->
-          new Columns(table.getColumnNames(), table.layout().getTypes(), ObjectIds.NONE);
-      case View view -> new Columns(view.columnNames(), List.of(), view.id());
-    };
+  /** Represents any number of states by the first, and the names in which another one differs. */
+  private static final class MergedStates {
+    private final CatalogState firstState;
+    private final Set<Name> changedNames = new HashSet<>();
+
+    /** The roles for which {@link #changedNames} is complete. */
+    private final Set<Long> comparedRoleIds;
+
+    private int creationCount;
+
+    MergedStates(CatalogState firstState, int creationCount, Set<Long> roleIds) {
+      this.firstState = firstState;
+      this.creationCount = creationCount;
+      comparedRoleIds = new HashSet<>(roleIds);
+    }
+
+    void addState(CatalogState state, int stateCreationCount) {
+      creationCount = Math.min(creationCount, stateCreationCount);
+      for (CatalogState listed : List.of(firstState, state)) {
+        listed.tables().values().forEach(table -> compareName(table, listed, state));
+        listed.views().values().forEach(view -> compareName(view, listed, state));
+      }
+      if (changedNames.size() > MAX_CHANGED_NAME_COUNT) {
+        changedNames.clear();
+        comparedRoleIds.clear();
+      }
+    }
+
+    private void compareName(StoredRelation relation, CatalogState listed, CatalogState state) {
+      for (long roleId : comparedRoleIds) {
+        Name name = new Name(listed.getSchema(relation).name(), relation.name(), roleId);
+        if (!changedNames.contains(name) && hasOtherColumns(name, firstState, state)) {
+          changedNames.add(name);
+        }
+      }
+    }
+
+    void checkName(Name name, CatalogState currentState) {
+      if (comparedRoleIds.contains(name.roleId)) {
+        if (changedNames.contains(name) || hasOtherColumns(name, firstState, currentState)) {
+          throw createConflict(name);
+        }
+      } else if (findRelationId(name, currentState).isPresent()) {
+        throw new TrivetException(
+            SqlState.SERIALIZATION_FAILURE,
+            "other transactions have changed too many relations to verify the columns of \"%s\", and this one has created a table from earlier columns"
+                .formatted(name.relationName));
+      }
+    }
   }
 }
