@@ -33,6 +33,9 @@ public sealed interface ObjectEdit {
   /** Applies {@link View#withoutColumn} to each query that reads the relation. */
   record RemovePinnedColumn(long relationId, int columnIndex) implements ObjectEdit {}
 
+  /** Adapts the text of a view or materialized view to a dropped column, keeping its meaning. */
+  record SetQueryText(long relationId, String sql) implements ObjectEdit {}
+
   record CreateSchema(Schema schema) implements ObjectEdit {}
 
   /** Rejects the entry unless the schema still has {@code name}. */

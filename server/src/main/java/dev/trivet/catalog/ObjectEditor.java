@@ -113,6 +113,12 @@ final class ObjectEditor implements CatalogObjects {
           editReaders(relationId, query -> query.pinColumns(relationId, columnCount));
       case ObjectEdit.RemovePinnedColumn(long relationId, int columnIndex) ->
           editReaders(relationId, query -> query.withoutColumn(relationId, columnIndex));
+      case ObjectEdit.SetQueryText(long relationId, String sql) -> {
+        // A cascade or a concurrent transaction may have dropped the view.
+        findRelation(relationId)
+            .flatMap(StoredRelation::findQuery)
+            .ifPresent(query -> putQuery(query.withSql(sql)));
+      }
       case ObjectEdit.CountRevocation _ -> database = database.countRevocation();
       case ObjectEdit.CreateSchema(Schema schema) -> createSchema(schema);
       case ObjectEdit.RenameSchema(long schemaId, String name, String newName) -> {
@@ -212,11 +218,15 @@ final class ObjectEditor implements CatalogObjects {
 
   private void editReaders(long relationId, UnaryOperator<View> edit) {
     for (View query : findDependents(relationId)) {
-      putObject(
-          getDefinedRelation(query) instanceof Table table
-              ? Materialization.setQuery(table, edit.apply(query))
-              : edit.apply(query));
+      putQuery(edit.apply(query));
     }
+  }
+
+  private void putQuery(View query) {
+    putObject(
+        getDefinedRelation(query) instanceof Table table
+            ? Materialization.setQuery(table, query)
+            : query);
   }
 
   private void requireDependencies(View view) {

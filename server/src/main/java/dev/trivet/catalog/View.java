@@ -192,6 +192,20 @@ public record View(
         newVersion);
   }
 
+  public View withSql(String newSql) {
+    return new View(
+        id,
+        name,
+        properties,
+        newSql,
+        columnNames,
+        dependencies,
+        dependencyIds,
+        timeZone,
+        visibleColumnCounts,
+        systemVersion);
+  }
+
   View withName(String newName) {
     return new View(
         id,

@@ -70,11 +70,38 @@ class AlterTableTest extends SqlClientTestBase {
           SELECT x FROM @, (SELECT 1 AS x) s; RENAME note TO x
           SELECT (SELECT amount FROM @) FROM (SELECT 1 AS amount) s; DROP amount
           SELECT b FROM @ t (a, b); DROP note
+          SELECT * FROM @ t (a, b, c, d); DROP note
+          SELECT d FROM @ t (a, b, c, d) WHERE b > ''; DROP note
+          SELECT (SELECT b FROM @ t (a, b)) FROM (SELECT 'x' AS b) s; DROP note
           SELECT count(*) FROM @ a NATURAL JOIN @ b; DROP note
           """)
   void viewBlocksAChangeOfItsMeaning(String query, String alteration) throws SQLException {
     executeSql("CREATE VIEW @_view AS " + query);
     assertError("ALTER TABLE @ " + alteration, "2BP01");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          SELECT d FROM @ t (a, b, c, d); DROP note CASCADE
+          SELECT d FROM @ t (a, b, c, d); DROP note, DROP id, DROP day, ADD extra int
+          SELECT d FROM @ t (a, b, c, d); ALTER note TYPE varchar(9)
+          SELECT amount FROM @ t(a)WHERE '😀' > ''; DROP id CASCADE
+          SELECT a * 10 FROM @ t (a, b, c, d); DROP amount CASCADE
+          SELECT '😀'::text || "D" FROM @ t (a, b, c, "D") JOIN @ u (a, e) USING (a); DROP note CASCADE
+          SELECT d FROM (@ CROSS JOIN (SELECT 1 AS one) s) t (a, b, c, d, e); DROP note CASCADE
+          WITH w AS (SELECT d FROM @ t (a, b, c, d)) SELECT sum(w.d / 1) FROM w, w v; DROP day CASCADE
+          """)
+  void viewKeepsItsColumnAliasesAfterAChangeOfAnUnusedColumn(String query, String alteration)
+      throws SQLException {
+    executeSql(
+        "CREATE VIEW @_view (result) AS %s; CREATE MATERIALIZED VIEW @_stored (result) AS %s"
+            .formatted(query, query));
+    executeSql("CREATE TABLE @_new AS TABLE @_view; ALTER TABLE @ " + alteration);
+    executeSql("REFRESH MATERIALIZED VIEW @_stored");
+    assertRows("SELECT count(*) FROM @_new NATURAL JOIN @_view NATURAL JOIN @_stored", "1");
   }
 
   @ParameterizedTest

@@ -155,6 +155,7 @@ public final class CatalogSizeLimit {
           ObjectEdit.DropTemporarySchemas _,
           ObjectEdit.SetSystemSetting _,
           ObjectEdit.SetOwner _,
+          ObjectEdit.SetQueryText _,
           ObjectEdit.RevokeAll _,
           ObjectEdit.RevokeRole _ ->
           true;

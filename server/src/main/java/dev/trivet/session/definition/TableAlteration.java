@@ -34,6 +34,7 @@ import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -211,7 +212,7 @@ public final class TableAlteration {
           "cannot alter type of column \"%s\" twice".formatted(column.name()));
     }
     for (View view : findReaders(table)) {
-      if (!createAnalyzer(view).isUnaffected(table, index, null)) {
+      if (createAnalyzer(view).findTextWithoutColumn(table, index).isEmpty()) {
         throw new TrivetException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "cannot alter type of column \"%s\" because %s \"%s\" uses it: drop the view first"
@@ -275,10 +276,16 @@ public final class TableAlteration {
     if (!drop.cascade()) {
       new KeyEditor(context, table).checkColumnUnreferenced(names.get(index));
     }
-    List<View> affected =
-        findReaders(table).stream()
-            .filter(view -> !createAnalyzer(view).isUnaffected(table, index, null))
-            .toList();
+    List<View> affected = new ArrayList<>();
+    List<ObjectEdit> textEdits = new ArrayList<>();
+    for (View view : findReaders(table)) {
+      Optional<String> sql = createAnalyzer(view).findTextWithoutColumn(table, index);
+      if (sql.isEmpty()) {
+        affected.add(view);
+      } else if (!sql.get().equals(view.sql())) {
+        textEdits.add(new ObjectEdit.SetQueryText(getReader(view).id(), sql.get()));
+      }
+    }
     for (View view : affected) {
       if (!drop.cascade()) {
         throw createViewError("drop column \"%s\" of".formatted(drop.name()), table, view);
@@ -301,6 +308,7 @@ public final class TableAlteration {
         constraints.withColumnIds(constraints.columnIds().dropColumn(index, names.size())));
     sources.remove(index);
     editReaders(new ObjectEdit.RemovePinnedColumn(tableId, index));
+    textEdits.forEach(this::editReaders);
     if (table.layout().keyIndexes().contains(index)) {
       context.sendNotice(
           "column \"%s\" was in the distribution key: table \"%s\" is now distributed randomly"

@@ -14,6 +14,7 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
+import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class BindContext {
   private final List<RelationUse> relationUses = new ArrayList<>();
   private final List<NameBinding> nameBindings = new ArrayList<>();
   private BiFunction<Table, Relation, Relation> tableEditor = (_, relation) -> relation;
+  private BiConsumer<FromItem.Aliased, List<Column>> aliasListener = (_, _) -> {};
   private @Nullable View currentView;
   private int nestingDepth;
   private boolean readsCatalog;
@@ -147,6 +150,15 @@ final class BindContext {
 
   Relation editTable(Table table, Relation relation) {
     return tableEditor.apply(table, relation);
+  }
+
+  /** {@code listener} gets each FROM item that has an alias, and the item's columns. */
+  void setAliasListener(BiConsumer<FromItem.Aliased, List<Column>> listener) {
+    aliasListener = listener;
+  }
+
+  void reportAlias(FromItem.Aliased item, List<Column> columns) {
+    aliasListener.accept(item, columns);
   }
 
   WrittenForms getWrittenForms() {

@@ -108,9 +108,9 @@ final class FromBinder {
             aliased.columnNames(),
             aliased.alias(),
             aliased.position());
-    return source.withNamespace(
-        Namespace.of(names, columns.stream().map(NamedColumn::column).toList())
-            .nameTable(null, aliased.alias()));
+    List<Column> outputs = columns.stream().map(NamedColumn::column).toList();
+    context.reportAlias(aliased, outputs);
+    return source.withNamespace(Namespace.of(names, outputs).nameTable(null, aliased.alias()));
   }
 
   private Source bindJoin(JoinedTables join, Namespace preceding) {

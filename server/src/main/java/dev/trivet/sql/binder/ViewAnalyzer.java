@@ -11,9 +11,11 @@ import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.parser.TableReferences;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -108,18 +110,67 @@ public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, Vie
    * for null.
    */
   public boolean isUnaffected(Table table, int columnIndex, @Nullable String newName) {
+    return hasSamePlan(view, table, columnIndex, newName);
+  }
+
+  /**
+   * Returns a text that has the view's plan once the column is dropped, or nothing if the view uses
+   * the column. Column aliases apply by position, so the text lacks those of that column.
+   */
+  public Optional<String> findTextWithoutColumn(Table table, int columnIndex) {
+    if (isUnaffected(table, columnIndex, null)) {
+      return Optional.of(view.sql());
+    }
+    Map<Integer, Set<Integer>> aliasIndexes = findColumnAliases(table, columnIndex);
+    return aliasIndexes.isEmpty()
+        ? Optional.empty()
+        : Optional.of(TableReferences.removeColumnAliases(view.sql(), aliasIndexes))
+            .filter(sql -> hasSamePlan(view.withSql(sql), table, columnIndex, null));
+  }
+
+  /** Returns the indexes of the column in each alias list, by the position of the table alias. */
+  private Map<Integer, Set<Integer>> findColumnAliases(Table table, int columnIndex) {
+    BindContext context = createContext();
+    Set<Column> scannedColumns = new HashSet<>();
+    context.setTableEditor(
+        (read, rows) -> {
+          if (read.id() == table.id()
+              && isBinding(context, view)
+              && columnIndex < rows.columns().size()) {
+            scannedColumns.add(rows.columns().get(columnIndex));
+          }
+          return rows;
+        });
+    Map<Integer, Set<Integer>> aliasIndexes = new HashMap<>();
+    context.setAliasListener(
+        (item, columns) -> {
+          for (int index = 0; index < item.columnNames().size(); index++) {
+            if (isBinding(context, view) && scannedColumns.contains(columns.get(index))) {
+              aliasIndexes.computeIfAbsent(item.position(), _ -> new HashSet<>()).add(index);
+            }
+          }
+        });
+    Relation _ = new RelationBinder(context).bindView(view);
+    return aliasIndexes;
+  }
+
+  private static boolean isBinding(BindContext context, View query) {
+    return context.findCurrentView().equals(Optional.of(query));
+  }
+
+  private boolean hasSamePlan(View edited, Table table, int columnIndex, @Nullable String newName) {
     BindContext context = createContext();
     context.setTableEditor(
         (read, rows) ->
             read.id() == table.id()
-                    && context.findCurrentView().equals(Optional.of(view))
+                    && isBinding(context, edited)
                     && columnIndex < rows.columns().size()
                 ? editColumn(rows, columnIndex, newName)
                 : rows);
 
     BindContext original = createContext();
     Relation before = new RelationBinder(original).bindView(view);
-    return bindsTo(before, context, view)
+    return bindsTo(before, context, edited)
         && original.getPlans().getRecursiveTables().equals(context.getPlans().getRecursiveTables());
   }
 

@@ -2,6 +2,7 @@ package dev.trivet.sql.parser;
 
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.parser.PostgresParser.ColumnNameContext;
+import dev.trivet.sql.parser.PostgresParser.NameListContext;
 import dev.trivet.sql.parser.PostgresParser.QualifiedNameContext;
 import dev.trivet.sql.parser.PostgresParser.StringContext;
 import dev.trivet.sql.parser.PostgresParser.TablePrimaryContext;
@@ -12,11 +13,12 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
-/** Rewrites the names of relations in the text of a view. */
+/** Rewrites the names of relations and their column aliases in the text of a view. */
 public final class TableReferences {
   /**
    * The name that replaces one reference to a relation.
@@ -56,6 +58,33 @@ public final class TableReferences {
       Replacement replacement = replacements.get(Tokens.getPosition(string.getParent()));
       if (replacement != null) {
         references.replaceRegclassLiteral(string, replacement);
+      }
+    }
+    return references.applyEdits();
+  }
+
+  /**
+   * Removes column aliases. {@code indexesByPosition} has the indexes to remove from the list that
+   * follows the table alias at each position.
+   */
+  public static String removeColumnAliases(
+      String text, Map<Integer, Set<Integer>> indexesByPosition) {
+    TableReferences references = new TableReferences(text);
+    for (TablePrimaryContext table : references.listNodes(TablePrimaryContext.class)) {
+      NameListContext aliases = table.nameList();
+      Set<Integer> indexes =
+          aliases == null ? null : indexesByPosition.get(Tokens.getPosition(table.identifier()));
+      if (aliases != null && indexes != null) {
+        String remaining =
+            IntStream.range(0, aliases.identifier().size())
+                .filter(index -> !indexes.contains(index))
+                .mapToObj(index -> Tokens.getSourceText(aliases.identifier(index)))
+                .collect(Collectors.joining(", "));
+        references.editsByStartIndex.put(
+            aliases.getStart().getStartIndex(),
+            new Edit(
+                aliases.getStop().getStopIndex() + 1,
+                remaining.isEmpty() ? " " : "(" + remaining + ")"));
       }
     }
     return references.applyEdits();
