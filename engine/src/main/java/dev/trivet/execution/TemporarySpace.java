@@ -3,6 +3,8 @@ package dev.trivet.execution;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
+import dev.trivet.io.Futures;
+import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFile;
 import dev.trivet.io.disk.TemporaryUsage;
@@ -11,6 +13,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -48,10 +52,16 @@ public final class TemporarySpace {
 
   private volatile LongSupplier catalogFreeBytes = () -> Long.MAX_VALUE;
 
+  /** Null if the callers' own threads create and delete the files. */
+  private volatile @Nullable FileExecutors fileExecutors;
+
   // Guarded by this.
   private final long[] diskFreeBytes;
   private long uncheckedBytes;
   private long nextCheckNanos = System.nanoTime();
+
+  /** They are separate, because the deletion of a large file is slow. */
+  private record FileExecutors(Executor creation, Executor deletion) {}
 
   /** An open temporary file. */
   record File(Disk disk, DiskFile contents) {}
@@ -115,6 +125,18 @@ public final class TemporarySpace {
     catalogFreeBytes = freeBytes;
   }
 
+  /**
+   * Makes the creation of a file interruptible and its deletion asynchronous, so that a stalled
+   * disk does not delay the end of a query. A worker does not need it: no client awaits its
+   * threads.
+   */
+  public void enableBackgroundFileOperations() {
+    fileExecutors =
+        new FileExecutors(
+            PlatformThreads.createExecutor("temporary-create", 1),
+            PlatformThreads.createExecutor("temporary-delete", 1));
+  }
+
   public long getUsedBytes() {
     return usedBytes.get();
   }
@@ -165,6 +187,21 @@ public final class TemporarySpace {
     if (parent != null) {
       return parent.createFile(diskIndex);
     }
+    FileExecutors executors = fileExecutors;
+    if (executors == null) {
+      return createFileBlocking(diskIndex);
+    }
+    CompletableFuture<File> creation =
+        CompletableFuture.supplyAsync(() -> createFileBlocking(diskIndex), executors.creation);
+    try {
+      return Futures.await(creation);
+    } catch (TrivetException e) {
+      var _ = creation.thenAccept(this::deleteFile);
+      throw e;
+    }
+  }
+
+  private File createFileBlocking(int diskIndex) {
     String name = DIRECTORY + "/" + nextFileNumber.incrementAndGet();
     for (int attempt = 1; ; attempt++) {
       Disk disk = disks.get((diskIndex + attempt - 1) % disks.size());
@@ -234,10 +271,20 @@ public final class TemporarySpace {
   }
 
   void deleteFile(@Nullable File file) {
-    if (file != null) {
-      runCleanup(file.contents()::close);
-      file.disk().discardFile(file.contents().getName());
+    if (file == null) {
+      return;
     }
+    FileExecutors executors = (parent == null ? this : parent).fileExecutors;
+    if (executors == null) {
+      deleteFileBlocking(file);
+    } else {
+      executors.deletion.execute(() -> deleteFileBlocking(file));
+    }
+  }
+
+  private static void deleteFileBlocking(File file) {
+    runCleanup(file.contents()::close);
+    file.disk().discardFile(file.contents().getName());
   }
 
   /** A failed disk must not keep a query from releasing its other resources. */

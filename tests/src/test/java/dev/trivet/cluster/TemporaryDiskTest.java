@@ -1,7 +1,10 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.execution.TemporarySpace;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFault;
 import dev.trivet.io.disk.DiskRates;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -13,8 +16,12 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +77,77 @@ class TemporaryDiskTest extends ClusterFixture {
       // There are three sets of workers, and every second run is on both workers.
       assertThat(attemptIds).hasSize(4);
     }
+  }
+
+  /** Bug 3460. Like a system call on a stalled disk, the root check ignores interrupts. */
+  @ParameterizedTest
+  @ValueSource(strings = {"generate_series(1, 200000)", "numbers"})
+  void queryIsCanceledWhileTheCreationOfItsSpoolStalls(String source) throws Exception {
+    cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(1));
+    CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE numbers AS SELECT i FROM generate_series(1, 200000) i");
+      CompletableFuture<Void> stallStart = stallTemporaryFiles("createFile", stallEnd);
+      FutureTask<Boolean> query =
+          new FutureTask<>(() -> statement.execute("SELECT md5(i::text) FROM " + source + " i"));
+      Thread.startVirtualThread(query);
+      try {
+        stallStart.get(1, TimeUnit.MINUTES);
+        statement.cancel();
+        assertThatThrownBy(() -> query.get(30, TimeUnit.SECONDS))
+            .hasMessageContaining("canceling statement due to user request");
+        CompletableFuture<Void> deletionStart = stallTemporaryFiles("discardFile", stallEnd);
+        stallEnd.complete(null);
+        deletionStart.get(1, TimeUnit.MINUTES);
+      } finally {
+        stallEnd.complete(null);
+      }
+    }
+    waitUntilSpoolIsDeleted();
+  }
+
+  /** Bug 3460. */
+  @Test
+  void queryEndsWhileTheDeletionOfItsSpoolStalls() throws SQLException {
+    cluster = InProcessCluster.start(directory, InProcessOptions.ofWorkers(1));
+    CompletableFuture<Void> stallEnd = new CompletableFuture<>();
+    var _ = stallTemporaryFiles("discardFile", stallEnd);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.connection().setNetworkTimeout(Runnable::run, 60_000);
+      client.execute("SELECT md5(i::text) FROM generate_series(1, 200000) i");
+    } finally {
+      stallEnd.complete(null);
+    }
+    waitUntilSpoolIsDeleted();
+  }
+
+  /** Blocks the coordinator's calls of that method of {@link Disk}; the result marks the first. */
+  private CompletableFuture<Void> stallTemporaryFiles(
+      String methodName, CompletableFuture<Void> stallEnd) {
+    CompletableFuture<Void> stallStart = new CompletableFuture<>();
+    getCoordinatorDisk()
+        .addRootCheck(
+            () -> {
+              List<StackTraceElement> frames = List.of(Thread.currentThread().getStackTrace());
+              if (frames.stream()
+                      .anyMatch(
+                          frame -> frame.getClassName().equals(TemporarySpace.class.getName()))
+                  && frames.stream().anyMatch(frame -> frame.getMethodName().equals(methodName))) {
+                stallStart.complete(null);
+                stallEnd.join();
+              }
+            });
+    return stallStart;
+  }
+
+  private void waitUntilSpoolIsDeleted() {
+    InProcessCluster.waitUntil(
+        "the spool is deleted", () -> getCoordinatorDisk().list("temporary").isEmpty());
+  }
+
+  private Disk getCoordinatorDisk() {
+    return cluster.getNode("coordinator-0").getDisks().getFirst();
   }
 
   private void fillDisks(String nodeId) {

@@ -74,6 +74,7 @@ public final class QueryRunner {
     this.stalls = stalls;
     this.diagnoser = diagnoser;
     space = new TemporarySpace(List.of(disk), memoryPool);
+    space.enableBackgroundFileOperations();
     space.protectCatalog(disk.getRoot().toFile()::getUsableSpace);
     this.admission = admission;
 
