@@ -38,8 +38,7 @@ So the catalog cannot tell the two users apart, but access to the machine can. `
 rejected, because its old password would stay valid.
 
 **Open.** No local evidence reveals a pause in which all of a machine's clocks stop (`PausedClockLeaseTest` is the expected failure). Only a new round trip for each statement would,
-which with one coordinator down goes to most workers. That was not built. The wait is also skipped if two coordinators
-return to their old directories, on machines that have kept running, while their replacements run.
+which with one coordinator down goes to most workers. That was not built. A return to old directories was [bug 3400](bug-3400-returning-coordinators-skip-the-lease-wait.md).
 
 **Test.** `ReplacedCoordinatorTest`, `ReplacedPairTest`, `CoordinatorLeaseTest.suspensionEndsTheLease` and
 `WebQuorumTest.coordinatorWithoutALeaseIsNotReady`. `ReplacedPairTest.successorsCommitOnlyAfterTheLeaseOfTheOldPair` replaces the expected failure

@@ -1,6 +1,7 @@
 package dev.trivet.node;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.io.disk.DirectoryIdentity;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.message.MessageId;
@@ -10,13 +11,17 @@ import dev.trivet.node.CoordinatorProcesses.ProcessId;
 import dev.trivet.node.CoordinatorProcesses.Processes;
 import dev.trivet.storage.file.RecordFiles;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -139,6 +144,32 @@ public final class CoordinatorFence implements AutoCloseable {
                   }
                 });
     return fetch;
+  }
+
+  /**
+   * Returns, by node id, the incarnations of all coordinator processes that {@code nodeIds} have
+   * seen. The result is absent if one of these nodes does not answer.
+   */
+  public Optional<Map<String, Set<Long>>> fetchSeenIncarnations(Set<String> nodeIds) {
+    Map<String, CompletableFuture<Processes>> calls =
+        transport.callAll(nodeIds, new GetProcesses());
+    try {
+      Futures.awaitQuietly(calls.values(), timeout);
+      Collection<Processes> replies = Futures.getResults(calls).values();
+      if (replies.size() < nodeIds.size()) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          replies.stream()
+              .flatMap(seen -> Stream.of(seen.current(), seen.displaced(), seen.replaced()))
+              .flatMap(Set::stream)
+              .collect(
+                  Collectors.groupingBy(
+                      ProcessId::nodeId,
+                      Collectors.mapping(ProcessId::incarnation, Collectors.toSet()))));
+    } finally {
+      calls.values().forEach(call -> call.cancel(false));
+    }
   }
 
   /** Returns whether one of the coordinator processes {@code incarnations} is replaced. */

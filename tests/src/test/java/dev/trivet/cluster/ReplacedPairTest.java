@@ -9,6 +9,8 @@ import dev.trivet.node.NodeConfig.Timing;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.session.LoginGuard;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 
 /** Two coordinators are replaced while they run, and reach no other node. */
 class ReplacedPairTest extends LoadFixture {
+  private static final List<String> PAIR_IDS = List.of(COORDINATOR, "coordinator-1");
   private static final List<String> SURVIVOR_IDS = List.of("coordinator-2", "worker-0");
   private static final InProcessOptions OPTIONS =
       InProcessOptions.ofWorkers(1)
@@ -39,6 +42,37 @@ class ReplacedPairTest extends LoadFixture {
     InProcessOptions options = OPTIONS.withTiming(LONG_LEASE);
     cluster = InProcessCluster.start(directory, options);
     executeSql(cluster, "CREATE VIEW answer AS SELECT 'old'");
+    assertSuccessorsAwaitTheLease(options);
+  }
+
+  /** Bug 3400. A rename keeps the identity of a directory's lock file. */
+  @Test
+  void pairOnItsOldDirectoriesCommitsOnlyAfterTheLeaseOfItsReplacements() throws Exception {
+    InProcessOptions options = OPTIONS.withTiming(LONG_LEASE);
+    cluster = InProcessCluster.start(directory, options);
+    executeSql(cluster, "CREATE VIEW answer AS SELECT 'old'");
+    InProcessCluster.waitUntil(
+        "the pair has recorded its locks",
+        () ->
+            PAIR_IDS.stream()
+                .allMatch(id -> Files.exists(directory.resolve(id, "disk-0", "last-lock"))));
+    Path newDirectory = Files.createDirectory(directory.resolve("new"));
+    for (String nodeId : PAIR_IDS) {
+      cluster.killNode(nodeId);
+      Files.move(directory.resolve(nodeId), newDirectory.resolve(nodeId));
+    }
+    PAIR_IDS.forEach(cluster::startNode);
+    cluster.waitUntilReady();
+    InProcessCluster.waitUntil(
+        "the replacements have recorded their locks",
+        () ->
+            PAIR_IDS.stream()
+                .allMatch(id -> Files.exists(directory.resolve(id, "disk-0", "last-lock"))));
+
+    assertSuccessorsAwaitTheLease(options);
+  }
+
+  private void assertSuccessorsAwaitTheLease(InProcessOptions options) throws Exception {
     copySurvivors();
     SURVIVOR_IDS.forEach(cluster::startNode);
     cluster.waitUntilReady();

@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,13 +48,24 @@ public final class RollbackGuard implements AutoCloseable {
   @MessageId("maintenance.get_verification")
   record GetVerification() implements Request<Verification> {}
 
-  /** {@code mayHavePredecessor} says whether an earlier process of the node id may hold a lease. */
+  /** {@code clearedIncarnations} is {@link PredecessorRecord#getClearedIncarnations}. */
   record Verification(
+      String nodeId,
       long incarnation,
       boolean verified,
       CatalogHistory history,
       long startOffset,
-      boolean mayHavePredecessor) {}
+      Set<Long> clearedIncarnations) {
+
+    /** Returns whether an earlier process of {@code nodeId} may hold a lease. */
+    boolean mayHavePredecessor(Optional<Map<String, Set<Long>>> seenIncarnations) {
+      return !verified
+          && (clearedIncarnations.isEmpty()
+              || seenIncarnations.isEmpty()
+              || !clearedIncarnations.containsAll(
+                  seenIncarnations.get().getOrDefault(nodeId, Set.of())));
+    }
+  }
 
   private final Node node;
   private final Transport transport;
@@ -69,13 +81,16 @@ public final class RollbackGuard implements AutoCloseable {
   private volatile boolean hasChecked;
   private volatile boolean needsConfirmation;
 
+  // Used only by the thread of checks.
+  private boolean hasSavedPredecessors;
+
   /** Starts guarding the snapshots of {@code catalog}. */
   public RollbackGuard(Node node, RaftCatalog catalog, Membership membership) {
     this.node = node;
     this.catalog = catalog;
     this.membership = membership;
     transport = node.getTransport();
-    predecessor = new PredecessorRecord(node.getDisks().getFirst());
+    predecessor = new PredecessorRecord(node.getDisks().getFirst(), transport.getIncarnation());
     checks =
         new PeriodicTask(
             "rollback-guard",
@@ -85,11 +100,12 @@ public final class RollbackGuard implements AutoCloseable {
         GetVerification.class,
         _ ->
             new Verification(
+                transport.getNodeId(),
                 transport.getIncarnation(),
                 isVerified(),
                 catalog.getLocalState().history(),
                 CatalogHistory.toStartOffset(catalog.getIdOffset()),
-                !isVerified() && !predecessor.hasPredecessorStopped()));
+                predecessor.getClearedIncarnations()));
     catalog.setRollbackCheck(this::checkQuorum);
     checks.start();
   }
@@ -116,9 +132,22 @@ public final class RollbackGuard implements AutoCloseable {
         hasChecked = true;
       }
     }
-    if (isVerified()) {
-      predecessor.saveRecord();
+    if (isVerified() && !hasSavedPredecessors) {
+      Optional<Map<String, Set<Long>>> seen =
+          fetchSeenIncarnations(CoordinatorCalls.collectResponses(node, new GetVerification()));
+      if (seen.isPresent()) {
+        hasSavedPredecessors = true;
+        predecessor.saveRecord(seen.get().getOrDefault(transport.getNodeId(), Set.of()));
+      }
     }
+  }
+
+  /** The workers count, because they are the only witnesses if all coordinators were replaced. */
+  private Optional<Map<String, Set<Long>>> fetchSeenIncarnations(Collection<Verification> peers) {
+    Set<String> nodeIds = new TreeSet<>();
+    peers.forEach(peer -> nodeIds.add(peer.nodeId));
+    membership.getUpWorkers().forEach(worker -> nodeIds.add(worker.getNodeId()));
+    return node.getFence().fetchSeenIncarnations(nodeIds);
   }
 
   /** Throws unless the catalog that the processes {@code incarnations} confirmed is complete. */
@@ -172,14 +201,18 @@ public final class RollbackGuard implements AutoCloseable {
    */
   private void awaitEarlierLeases(Collection<Verification> peers) {
     int coordinatorCount = node.getConfig().getCoordinatorIds().size();
-    long earlierCount =
-        coordinatorCount - peers.stream().filter(peer -> !peer.mayHavePredecessor).count();
     boolean isNewCluster =
         peers.stream()
             .map(Verification::startOffset)
             .toList()
             .containsAll(catalog.getLocalState().history().listStarts());
-    if (coordinatorCount == 1 || 2 * earlierCount <= coordinatorCount || isNewCluster) {
+    if (coordinatorCount == 1 || isNewCluster) {
+      return;
+    }
+    Optional<Map<String, Set<Long>>> seen = fetchSeenIncarnations(peers);
+    long earlierCount =
+        coordinatorCount - peers.stream().filter(peer -> !peer.mayHavePredecessor(seen)).count();
+    if (2 * earlierCount <= coordinatorCount) {
       return;
     }
     Clock clock = node.getClock();
