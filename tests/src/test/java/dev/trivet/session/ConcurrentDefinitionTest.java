@@ -103,6 +103,8 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE VIEW @b.whole AS TABLE archive; COMMIT; BEGIN; CREATE TABLE copy AS TABLE whole | CREATE TABLE @a.archive AS SELECT 5 AS price, 1 AS id; CREATE VIEW @a.whole AS TABLE @a.archive; GRANT SELECT ON archive TO @user | INSERT INTO copy TABLE archive
           CREATE TEMP TABLE copy AS TABLE archive | CREATE TABLE @a.archive (price int, id int); GRANT INSERT ON archive TO @user | INSERT INTO archive TABLE copy
           CREATE TABLE copy (LIKE archive) | CREATE TABLE @a.archive AS SELECT 5 AS price, 1 AS id; CREATE VIEW @a.whole AS TABLE @a.archive; GRANT SELECT ON whole TO @user | CREATE VIEW own AS TABLE whole; INSERT INTO copy TABLE own
+          SELECT price FROM orders | ALTER TABLE orders DROP price, ADD tax int | INSERT INTO archive TABLE orders
+          TABLE orders | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON orders TO @user | INSERT INTO archive TABLE orders
           SELECT max(id) FROM orders | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 2 AS id, 5 AS price; ALTER TABLE orders OWNER TO @user | INSERT INTO orders VALUES (2)
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
           DROP TABLE orders CASCADE | ALTER SCHEMA @a RENAME TO @old | SELECT 1
@@ -144,6 +146,11 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           TABLE @a.orders | DROP TABLE @a.orders CASCADE | TRUNCATE @b.orders
           TABLE orders | DROP TABLE @a.orders CASCADE | INSERT INTO archive TABLE orders
           TABLE secrets | REVOKE SELECT ON secrets FROM @user | TRUNCATE orders
+          TABLE orders | ALTER TABLE orders ADD tax int | INSERT INTO archive SELECT id, price FROM orders
+          TABLE orders | ALTER TABLE orders DROP price | CREATE TABLE copy AS TABLE orders
+          TABLE orders | ALTER TABLE orders DROP price | TABLE orders; INSERT INTO archive VALUES (3)
+          TABLE order_view | ALTER TABLE orders DROP price | INSERT INTO archive TABLE order_view
+          TABLE orders; ALTER TABLE orders DROP price | INSERT INTO archive VALUES (3) | INSERT INTO archive TABLE orders
           CREATE TABLE copy (LIKE orders) | INSERT INTO orders VALUES (3) | INSERT INTO copy TABLE orders; DROP TABLE orders CASCADE
           CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO archive VALUES (3)
           REVOKE SELECT ON ALL TABLES IN SCHEMA @a FROM @group | ALTER TABLE orders RENAME TO old | SELECT 1

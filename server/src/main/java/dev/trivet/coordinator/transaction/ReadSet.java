@@ -51,6 +51,7 @@ final class ReadSet {
   private final PrivilegeUses privilegeUses = new PrivilegeUses();
 
   private final CopiedColumns copiedColumns = new CopiedColumns();
+  private final ShiftedColumns shiftedColumns = new ShiftedColumns();
 
   private boolean includesConcurrentRows;
   private CatalogState statementState = CatalogState.EMPTY;
@@ -58,10 +59,12 @@ final class ReadSet {
   void beginStatement(CatalogState committedState) {
     statementState = committedState;
     copiedColumns.beginStatement(committedState);
+    shiftedColumns.beginStatement();
   }
 
   void recordTableCreation() {
     copiedColumns.recordTableCreation();
+    shiftedColumns.recordTableCreation();
   }
 
   CatalogState getStatementState() {
@@ -118,6 +121,7 @@ final class ReadSet {
     // FOR SYSTEM_TIME AS OF also reads dropped tables, which visibleState lacks.
     for (long relationId : relationIds) {
       copiedColumns.recordRead(relationId);
+      statementState.findRelation(relationId).ifPresent(shiftedColumns::recordRead);
       firstReadVersions.putIfAbsent(relationId, statementState.version());
       resolvedNames.confirmLookups(relationId);
       Optional.ofNullable(statementState.retention().getHistory(relationId).dropped())
@@ -162,6 +166,7 @@ final class ReadSet {
   /** Requires that a table to load has not replaced one from which its new rows may derive. */
   void requireLoadTarget(long tableId) {
     copiedColumns.checkColumns(tableId);
+    shiftedColumns.recordLoad();
     findCommittedKey(tableId).map(firstReadRelations::get).ifPresent(preconditions::add);
   }
 
