@@ -12,5 +12,6 @@ The fullest worker decides. The free space is read again before each load, unles
 
 **Test.** `RestoreTest.restoresALoadWhoseStagedRowsExceedTheDisks` fails without the fix. The tester's script passes.
 
-**Cost.** None for a table that fits at once. Otherwise the table has more loads, fewer workers read at a time, and each part adds a seal. That was not timed.
-One bucket of the backup is the smallest part.
+**Cost.** None for a table that fits at once. Otherwise the table has more loads, fewer workers read at a time, and each part adds a seal.
+On a busy host, the tester's table took 8.8, 6.5 and 5.6 s in three parts, against 7.5, 5.7 and 6.3 s at once. NULLs count as 8 bytes, so 400 empty columns
+took 13 to 17 s in 32 parts on disks of 90 MB, against 6 to 10 s. One bucket of the backup is the smallest part.
