@@ -8,10 +8,10 @@ and committed, so the old rows were live again. Swaps of views, columns and owne
 **Cause.** Beside a skipped load, the catalog refused only deletions.
 
 **Fix.** At the commit, `SkippedLoadGuard` compares the objects before and after the transaction. It gives 42710 if an existing one gets
-another name, schema or owner, if one of its columns is renamed, or if a table is undropped. Objects that the transaction creates or drops are exempt, so replacing a
+another name, schema or owner, if one of its columns is renamed, or if a table is undropped. Objects that the transaction creates or replaces are exempt, so replacing a
 view through a backup name still repeats. So are temporary ones. The check is outside the entry, because released logs must replay as before.
 
-A retry still applies its loads without a label, and may still drop a view or an empty table.
+A retry still applies its loads without a label, and drops were [bug 3680](bug-3680-retry-drops-a-promoted-view.md).
 
 **Test.** `LoadLabelTest.refusesASkippedLoadWith*`, and `skipsALoadBesideIdempotentDefinitions` for the retries that must still commit.
 

@@ -199,6 +199,19 @@ class LoadLabelTest extends SqlClientTestBase {
     client.assertRows("TABLE " + table + "_a", "new");
   }
 
+  /** Bug 3680. The retry would drop the promoted relation, and find nothing to rename. */
+  @ParameterizedTest
+  @ValueSource(strings = {"VIEW", "TABLE"})
+  void refusesASkippedLoadWithADropThatRemovesAName(String kind) throws SQLException {
+    executeSql(
+        client,
+        "CREATE %1$s @_a AS SELECT 1 AS a WHERE false; CREATE %1$s @_b AS SELECT 1 AS b WHERE false"
+            .formatted(kind));
+    assertRetryIsRefused(
+        "DROP %1$s IF EXISTS @_a; ALTER %1$s IF EXISTS @_b RENAME TO @_a".formatted(kind));
+    client.assertRows("SELECT count(b) FROM " + table + "_a", "0");
+  }
+
   @Test
   void refusesASkippedLoadWithASwapOfOwners() throws SQLException {
     executeSql(
@@ -226,6 +239,8 @@ class LoadLabelTest extends SqlClientTestBase {
         "CREATE TABLE IF NOT EXISTS @_a (a int); ALTER TABLE @_a ADD IF NOT EXISTS b int",
         "CREATE ROLE @_x; DROP ROLE @_x; GRANT SELECT ON @ TO PUBLIC; COMMENT ON TABLE @ IS 'x'",
         "ALTER TABLE @ OWNER TO @_owner",
+        "DROP VIEW IF EXISTS @_a; CREATE VIEW @_a AS TABLE @; CREATE TABLE @_b (a int); DROP TABLE @_b",
+        "DROP SCHEMA IF EXISTS @_s CASCADE; CREATE SCHEMA @_s; CREATE VIEW @_s.v AS TABLE @",
         "ALTER TABLE @ RENAME TO @_x; ALTER TABLE @_x RENAME TO @",
         "CREATE VIEW @_x AS TABLE @; ALTER VIEW IF EXISTS @_a RENAME TO @_b; ALTER VIEW @_x RENAME TO @_a; DROP VIEW IF EXISTS @_b",
         "ALTER TABLE @_temp RENAME a TO x; ALTER TABLE @_temp RENAME x TO a",

@@ -4,6 +4,7 @@ import dev.trivet.catalog.CatalogObject;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.ObjectEdit;
+import dev.trivet.catalog.StoredRelation;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import java.util.List;
@@ -11,22 +12,47 @@ import java.util.Optional;
 
 /**
  * Refuses the DDL that is not idempotent in a transaction that skips a labeled load: a repeated
- * swap of names would revert the first attempt. Objects that the transaction creates or drops, and
- * temporary ones, are exempt. The catalog entry refuses deletions. It cannot make this check,
+ * swap of names would revert the first attempt. Objects that the transaction creates or replaces,
+ * and temporary ones, are exempt. The catalog entry refuses deletions. It cannot make this check,
  * because stored entries must replay with their original outcome.
  *
  * @param result {@code committed} with the transaction's changes
  */
 record SkippedLoadGuard(String label, CatalogState committed, CatalogState result) {
-  /** Returns whether {@link #checkChange} can refuse {@code change}. */
+  /** Returns whether {@link #checkChanges} can refuse {@code change}. */
   static boolean needsCheck(Change change) {
     return change instanceof Change.RenameTable
         || change instanceof Change.RenameColumn
         || change instanceof Change.UndropTable
+        || change instanceof Change.DropTable
+        || change instanceof Change.DropView
         || change instanceof Change.EditObjects;
   }
 
-  void checkChange(Change change) {
+  void checkChanges(List<Change> changes) {
+    changes.forEach(this::checkChange);
+    committed.tables().values().forEach(this::checkNameRemains);
+    committed.views().values().forEach(this::checkNameRemains);
+  }
+
+  /** The first attempt would have removed the name too, so the relation got it since. */
+  private void checkNameRemains(StoredRelation relation) {
+    if (relation.isInternal()
+        || committed.database().isTemporary(relation)
+        || result.findRelation(relation.id()).isPresent()) {
+      return;
+    }
+    if (committed
+        .database()
+        .findSchema(relation.getSchemaId())
+        .flatMap(schema -> result.database().findSchema(schema.name()))
+        .flatMap(schema -> result.findRelation(schema.id(), relation.name()))
+        .isEmpty()) {
+      throw createError("drop", relation);
+    }
+  }
+
+  private void checkChange(Change change) {
     switch (change) {
       case Change.RenameTable rename -> checkNameAndOwner(rename.tableId());
       case Change.RenameColumn rename -> {

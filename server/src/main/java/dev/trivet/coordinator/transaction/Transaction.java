@@ -532,7 +532,7 @@ public final class Transaction implements AutoCloseable {
       changes.addAll(getChanges(preconditions));
       SkippedLoadGuard guard =
           new SkippedLoadGuard(labels.getFirst(), committed, committed.applyChanges(changes));
-      definitionChanges.forEach(guard::checkChange);
+      guard.checkChanges(definitionChanges);
     }
   }
 
