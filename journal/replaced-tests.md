@@ -197,6 +197,13 @@ Another model found both of these changes justified, the first slightly looser, 
 | `StatementLimitTest.refusalsNameTheirLimit` | It expected the 54001 that the fix of bug 945 replaced with the query's own error. | It expects that error, and a larger statement must name the limit. No test now has the 54001 that quotes a first error. |
 | `MemoryPreemptionTest.joinDoesNotSpillBeside…`, the expected failure of bug 1284 | The bug did not show once. The first query's join was local, so it freed its table after about 0.4 s; a pause before the second join repeats that. | The first query's probe waits for rows of a blocked worker, so its table stays. |
 
+An independent tester (a model) reviewed these two changes for [bug 2471](bugs/bug-2471-clock-far-ahead.md).
+
+| Test | Change | Verdict |
+|---|---|---|
+| `CommitClockTest` | The expected failure became that of an unmarked commit. | Not equivalent: the old assertion still fails. It is restored as a second expected failure. |
+| `StoredClusterTest` | If the machine's clock is before the stored time, it accepts 55000 and reads the time that the error names. | As strict on a machine whose clock is after the stored time. Otherwise slightly weaker: the same counts, at that other time. |
+
 ## Earlier changes, reviewed again
 
 By the same model, which wrote only the restorations.

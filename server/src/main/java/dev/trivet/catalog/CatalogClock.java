@@ -20,6 +20,17 @@ public interface CatalogClock {
    */
   OptionalLong findCommitMicros();
 
+  /**
+   * Returns by how much the clock of another coordinator that may commit was ahead of the local one
+   * at its last sample, or 0. Does not block.
+   */
+  default long getMaxPeerLeadMicros() {
+    return 0;
+  }
+
+  /** Renews the samples of {@link #getMaxPeerLeadMicros}. Waits only briefly for a silent node. */
+  default void samplePeerClocks() {}
+
   /** Returns the time from which retention periods count back. If in doubt, it is too early. */
   long getRetentionMicros();
 

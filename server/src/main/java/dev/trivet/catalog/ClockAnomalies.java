@@ -32,7 +32,8 @@ public record ClockAnomalies(List<TimeRange> gaps, List<TimeRange> futureRanges)
   /**
    * Returns the length of the gaps that ended in the last {@code periodMicros} and that a process
    * which started at {@code startMicros} has not observed. It cannot distinguish those from steps.
-   * A gap of over {@code periodMicros} does not age the earlier ones.
+   * The last gap of over {@code periodMicros} does not age the earlier ones, so two consecutive
+   * starts with wrong clocks expire nothing.
    */
   long sumUnobservedGaps(
       long lastCommitMicros, long startMicros, long nowMicros, long periodMicros) {
@@ -45,7 +46,9 @@ public record ClockAnomalies(List<TimeRange> gaps, List<TimeRange> futureRanges)
       long lengthMicros = endMicros - gap.firstMicros();
       if (lengthMicros >= MIN_GAP_MICROS && nowMicros - endMicros - skippedMicros < periodMicros) {
         totalMicros += lengthMicros;
-        skippedMicros += lengthMicros > periodMicros ? lengthMicros : 0;
+        if (skippedMicros == 0 && lengthMicros > periodMicros) {
+          skippedMicros = lengthMicros;
+        }
       }
     }
     return totalMicros;

@@ -42,6 +42,18 @@ class ClockAnomaliesTest {
         .isEqualTo(16 * HOUR);
   }
 
+  /** Bug 3621. */
+  @Test
+  void onlyTheLastTwoStopsOfOverOnePeriodDelayTheExpiry() {
+    ClockAnomalies anomalies = ClockAnomalies.NONE;
+    for (long week = 1; week <= 4; week++) {
+      anomalies = anomalies.addEntry((week - 1) * 7 * DAY + HOUR, week * 7 * DAY);
+    }
+
+    assertThat(anomalies.sumUnobservedGaps(28 * DAY, 28 * DAY, 28 * DAY, DAY))
+        .isEqualTo(2 * (7 * DAY - HOUR));
+  }
+
   @Test
   void futureRangeGrowsUntilAnEntryGetsTheTimeOfItsClock() {
     ClockAnomalies anomalies =

@@ -222,6 +222,53 @@ class ClockSkewTest extends LoadFixture {
     assertThat(selectRows(COORDINATOR, query.formatted("sales", exactTime))).containsExactly("1");
   }
 
+  /** Bug 3620. The rows are correct if the dates of the commits have passed before the read. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void smallStepBackHidesNoCommit(int coordinatorCount) throws SQLException {
+    startClusterWithTables(coordinatorCount);
+    stepAllClocks(Duration.ofSeconds(4));
+    executeSql(COORDINATOR, "CREATE TABLE unrelated (id int)");
+    stepAllClocks(Duration.ZERO);
+    executeSql(COORDINATOR, "INSERT INTO sales VALUES (1)");
+
+    Throwable error =
+        catchThrowable(
+            () -> assertThat(selectRows(COORDINATOR, PRESENT_ROWS)).containsExactly("1"));
+    if (error != null) {
+      assertThat(error).hasStackTraceContaining("is ambiguous");
+    }
+  }
+
+  /** Bug 3620. */
+  @Test
+  void commitOfAClockThatIsSlightlyAheadRefusesNoRead() throws SQLException {
+    startClusterWithTables(3);
+    skews.put("coordinator-1", Duration.ofSeconds(3));
+    executeSql("coordinator-1", "INSERT INTO sales VALUES (1)");
+
+    assertThat(selectRows(COORDINATOR, PRESENT_ROWS)).isSubsetOf("1");
+  }
+
+  /** Bug 3622. */
+  @Test
+  void droppedTableWithAFutureCreationTimeIsAmbiguous() throws SQLException {
+    startClusterWithTables(3);
+    stepAllClocks(Duration.ofHours(2));
+    executeSql(COORDINATOR, "DROP TABLE sales");
+    stepAllClocks(Duration.ZERO);
+    executeSql(COORDINATOR, "CREATE TABLE other (id int)");
+    String time = selectRows(COORDINATOR, "SELECT now()::text").getFirst();
+    executeSql(COORDINATOR, "DROP TABLE other");
+    String query = "SELECT id FROM other FOR SYSTEM_TIME AS OF '%s'".formatted(time);
+
+    assertThatThrownBy(() -> executeSql(COORDINATOR, query)).hasMessageContaining("is ambiguous");
+
+    stepAllClocks(Duration.ofHours(3));
+    executeSql(COORDINATOR, "CREATE TABLE other (id int)");
+    assertThatThrownBy(() -> executeSql(COORDINATOR, query)).hasMessageContaining("is ambiguous");
+  }
+
   @Test
   void stepOfAllClocksRefusesNothing() throws SQLException {
     startClusterWithTables(3);

@@ -79,6 +79,13 @@ final class AllowLoginCommand implements Runnable {
       if (e.getSqlState() == SqlState.UNDEFINED_OBJECT) {
         throw e;
       }
+      if (e.getSqlState() == SqlState.CANNOT_CONNECT_NOW) {
+        throw new TrivetException(
+            e.getSqlState(),
+            "cannot look up user \"%s\": %s is still starting; run the command again"
+                .formatted(userName, config.getNodeId()),
+            e);
+      }
       throw new TrivetException(
           e.getSqlState(),
           "cannot look up user \"%s\" on %s, which must run on this machine: %s"

@@ -51,8 +51,11 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
    * The bounds of a reference's time minus the local monotonic time.
    *
    * @param startMicros the local monotonic time before the request
+   * @param maxLeadMicros the upper bound of the reference's time minus the local time of day at the
+   *     reply, which a later step of both clocks leaves valid
    */
-  private record Sample(long minOffsetMicros, long maxOffsetMicros, long startMicros) {}
+  private record Sample(
+      long minOffsetMicros, long maxOffsetMicros, long startMicros, long maxLeadMicros) {}
 
   /**
    * The least upper bound, since the last pause, of a reference's monotonic time minus this one.
@@ -118,6 +121,22 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
         computeSkewMicros(current, localMicros) > 0
             ? Math.min(localMicros, computeMedianMicros(current, localMicros))
             : localMicros);
+  }
+
+  @Override
+  public long getMaxPeerLeadMicros() {
+    // The clocks of two coordinators that are not skewed differ by at most twice the limit.
+    return peerIds.stream()
+        .map(samples::get)
+        .filter(Objects::nonNull)
+        .mapToLong(Sample::maxLeadMicros)
+        .filter(leadMicros -> leadMicros <= 2 * MAX_SKEW_MICROS)
+        .reduce(0, Math::max);
+  }
+
+  @Override
+  public void samplePeerClocks() {
+    Futures.awaitQuietly(requestSamples(peerIds).values(), SAMPLE_INTERVAL);
   }
 
   @Override
@@ -315,7 +334,10 @@ public final class ClockGuard implements CatalogClock, AutoCloseable {
     samples.put(
         nodeId,
         new Sample(
-            reading.epochMicros() - endMicros, reading.epochMicros() - startMicros, startMicros));
+            reading.epochMicros() - endMicros,
+            reading.epochMicros() - startMicros,
+            startMicros,
+            reading.epochMicros() - clock.getEpochMicros() + getMonotonicMicros() - startMicros));
     baselines.put(nodeId, new Baseline(reading.incarnation(), baselineMicros));
   }
 

@@ -43,8 +43,8 @@ public final class Transactions {
   private static final long DELAY_MILLIS_PER_LOAD = 10;
   private static final long MAX_DELAY_MILLIS = 2000;
 
-  /** The clocks of two coordinators that are not skewed can differ by this much. */
-  private static final long MAX_COMMIT_LEAD_MICROS = TimeUnit.SECONDS.toMicros(10);
+  /** Covers the drift since a sample, and commit times that were raised to be distinct. */
+  private static final long CLOCK_TOLERANCE_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
 
   private final Catalog catalog;
   private final Membership membership;
@@ -297,11 +297,21 @@ public final class Transactions {
     catalog.getClock().checkLocalClock();
     // A step during the check leaves one of the two readings unchecked.
     long nowMicros = Math.max(beforeMicros, clock.getEpochMicros());
-    long toleratedMicros = nowMicros + MAX_COMMIT_LEAD_MICROS;
-    if (retention.commitMicros() > toleratedMicros
-        && !retention.anomalies().containsFutureRange(toleratedMicros, retention.commitMicros())) {
-      var _ = reserveId(List.of(new Change.MarkFutureCommits(nowMicros)));
+    if (hasUnmarkedFutureCommits(retention, nowMicros)) {
+      // The check may have used an old sample of the coordinator that committed last, or none.
+      catalog.getClock().samplePeerClocks();
+      if (hasUnmarkedFutureCommits(retention, nowMicros)) {
+        var _ = reserveId(List.of(new Change.MarkFutureCommits(nowMicros)));
+      }
     }
+  }
+
+  /** Returns whether the last commit time is unmarked and ahead of every coordinator's clock. */
+  private boolean hasUnmarkedFutureCommits(Retention retention, long nowMicros) {
+    long toleratedMicros =
+        nowMicros + catalog.getClock().getMaxPeerLeadMicros() + CLOCK_TOLERANCE_MICROS;
+    return retention.commitMicros() > toleratedMicros
+        && !retention.anomalies().containsFutureRange(toleratedMicros, retention.commitMicros());
   }
 
   /** Commits an entry that no client can see, and returns its version as a new id. */

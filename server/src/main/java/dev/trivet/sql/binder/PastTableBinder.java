@@ -130,7 +130,6 @@ record PastTableBinder(BindContext context) {
    * time, and its uncommitted drops have no time yet.
    */
   private Optional<OtherTable> findOtherTable(QualifiedName name, OptionalLong micros) {
-    NameResolver resolver = context.getResolver();
     CatalogState seen = context.getSnapshot().getState();
     CatalogState latest =
         micros.isPresent() ? context.getSession().readLatestState(micros.getAsLong()) : seen;
@@ -138,6 +137,28 @@ record PastTableBinder(BindContext context) {
         table ->
             latest.findRetainedTable(table.id()).isPresent()
                 && micros.stream().allMatch(latest.retention().getHistory(table.id())::existedAt);
+    // The read of such a table is refused as ambiguous.
+    Predicate<Table> mayHaveExisted =
+        table ->
+            micros.isPresent()
+                && latest
+                    .retention()
+                    .getHistory(table.id())
+                    .findNextChangeMicros(micros.getAsLong())
+                    .stream()
+                    .anyMatch(latest.retention().anomalies()::isFutureDated);
+    return findMatchingTable(name, latest, existed)
+        .or(() -> findMatchingTable(name, latest, existed.or(mayHaveExisted)));
+  }
+
+  /**
+   * Returns a table of this name for which {@code existed} holds, unless it holds for the
+   * statement's own one.
+   */
+  private Optional<OtherTable> findMatchingTable(
+      QualifiedName name, CatalogState latest, Predicate<Table> existed) {
+    NameResolver resolver = context.getResolver();
+    CatalogState seen = context.getSnapshot().getState();
     Optional<StoredRelation> current = resolver.findRelation(name);
     if (current.isPresent() && (!(current.get() instanceof Table table) || existed.test(table))) {
       return Optional.empty();
