@@ -194,8 +194,17 @@ Another model found both of these changes justified, the first slightly looser, 
 
 | Test | Failure | Change |
 |---|---|---|
-| `StatementLimitTest.refusalsNameTheirLimit` | It expected the 54001 that the fix of bug 945 replaced with the query's own error. | It expects that error, and a larger statement must name the limit. No test now has the 54001 that quotes a first error. |
+| `StatementLimitTest.refusalsNameTheirLimit` | It expected the 54001 that the fix of bug 945 replaced with the query's own error. | It expects that error, and a larger statement must name the limit. `UnneededErrorTest` has the 54001 that quotes a first error. |
 | `MemoryPreemptionTest.joinDoesNotSpillBeside…`, the expected failure of bug 1284 | The bug did not show once. The first query's join was local, so it freed its table after about 0.4 s; a pause before the second join repeats that. | The first query's probe waits for rows of a blocked worker, so its table stays. |
+
+Independent testers (models) read these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DiskQueueTest`, `UpgradeMountTest`, `FileUpgradeTest` | Helper methods moved. | As strict |
+| `MoveSpaceTest` | An expected failure must now pass, and a new case shows bug 1411. | Stricter |
+| `CatalogLimitTest.commitThatWouldStall…` | 4,500 memberships commit, and 1,500 nested roles are refused ([bug 3130](bugs/bug-3130-repeated-changes-of-one-object.md)). | As strict |
+| `RevocationCostTest` | It shows cascading revocations. Its old case must pass in `EntryCostTest`. | As strict: the same sizes and bound |
 
 An independent tester (a model) reviewed these two changes for [bug 2471](bugs/bug-2471-clock-far-ahead.md).
 
