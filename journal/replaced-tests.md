@@ -229,3 +229,6 @@ By the same model, which wrote only the restorations.
 
 The replacements for bugs [2851](bugs/bug-2851-carrier-test-stops-its-detector.md), [2852](bugs/bug-2852-view-test-timed-the-host.md) and
 [98](bugs/bug-098-tests-likeliest-to-flake.md) are this model's own.
+
+A second model read the change of `ScrubberTest.completesAPassOnDisksThatAreNeverIdle` (18008282), and found it as strict as before. Its assertion and timeout are
+unchanged. It reads 64 KiB in a simulated second, against a threshold of 8 KiB for each poll, so only the rule for an overdue pass ends the wait.

@@ -19,3 +19,4 @@ so that `INSERT ... SELECT` still gets the space of retained data.
 
 **Limits.** A load or restore that fails has used the space like one that commits: its outcome is unknown when it needs the space, and the retained files are deleted by then.
 A worker does not know the temporary files of another node on its file system.
+These are bugs [3660](bug-3660-failed-load-releases-undo-data.md) and [3661](bug-3661-result-spool-releases-undo-data.md). The fix caused [bug 3662](bug-3662-idle-cursors-fail-loads.md).

@@ -372,6 +372,11 @@ public final class Storage implements AutoCloseable {
     queryUsage = usage;
   }
 
+  /** Returns the space that is free or holds table data. */
+  public long measureCapacityBytes() {
+    return store.measureSpace().capacityBytes();
+  }
+
   public long getQueryBytes() {
     return queryUsage.getUsedBytes();
   }

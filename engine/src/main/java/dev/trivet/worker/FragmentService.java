@@ -39,6 +39,7 @@ import dev.trivet.node.QueryMessages.ReadTableCopy;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.RateService;
+import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,12 @@ import org.slf4j.LoggerFactory;
 /** A worker's side of {@link dev.trivet.node.QueryMessages}. */
 public final class FragmentService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FragmentService.class);
+
+  /**
+   * Of the space for table data. Mirrors count as free space, so larger ones of idle cursors would
+   * let retained data fill the disks before {@link SpaceGuard} holds a write.
+   */
+  private static final double MAX_RESULT_MIRROR_FRACTION = SpaceGuard.MIN_FREE_FRACTION / 2;
 
   final Transport transport;
   final Clock clock;
@@ -252,11 +259,19 @@ public final class FragmentService implements AutoCloseable {
           SqlState.DISK_FULL,
           "%s has only %d free bytes".formatted(transport.getNodeId(), freeBytes));
     }
+    long mirrorBytes = queries.sumResultMirrorBytes() + call.payload().length;
+    // The capacity includes freeBytes, and its measurement visits every load.
+    if (mirrorBytes > MAX_RESULT_MIRROR_FRACTION * freeBytes
+        && mirrorBytes > MAX_RESULT_MIRROR_FRACTION * storage.measureCapacityBytes()) {
+      throw new TrivetException(
+          SqlState.DISK_FULL,
+          "result mirrors of %d bytes would exceed %.0f%% of the space for table data on %s"
+              .formatted(mirrorBytes, 100 * MAX_RESULT_MIRROR_FRACTION, transport.getNodeId()));
+    }
     long mirrorId = call.request().mirrorId();
-    BlockStore store =
-        queries
-            .open(mirrorId, call.sourceNodeId())
-            .openOutput(mirrorId, 0, 0, /* isLoadInput= */ false);
+    WorkerQuery query = queries.open(mirrorId, call.sourceNodeId());
+    query.isResultMirror = true;
+    BlockStore store = query.openOutput(mirrorId, 0, 0, /* isLoadInput= */ false);
     store.append(call.payload(), call.account());
     store.flush();
     return Reply.ofPayload(Reply.NO_PAYLOAD);

@@ -80,6 +80,13 @@ final class WorkerQueries {
     return query;
   }
 
+  synchronized long sumResultMirrorBytes() {
+    return queries.values().stream()
+        .filter(query -> query.isResultMirror)
+        .mapToLong(query -> query.space.getUsedBytes())
+        .sum();
+  }
+
   /** Includes the ended queries whose threads still run. */
   synchronized int getCount() {
     return queries.size() + endingCount.get();

@@ -40,6 +40,9 @@ final class WorkerQuery {
   final String coordinatorId;
   final RetainedTables retainedTables;
 
+  /** Whether this is the mirror of a result, which lasts as long as its cursor. */
+  volatile boolean isResultMirror;
+
   final TemporarySpace space;
   private final MemoryPool memoryPool;
   private final Map<Long, Attempt> attempts = new HashMap<>();

@@ -28,6 +28,7 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   private static final int SPARE_BYTES_PER_BUFFER_BYTE = 24;
 
   private final String label;
+  private final boolean isTemporaryTable;
   private final Transaction transaction;
   private final Function<LoadTarget, LoadWriter> createWriter;
   private final Predicate<String> isStalled;
@@ -40,8 +41,9 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   private @Nullable LoadedRows workerRows;
   private @Nullable FutureTask<WriteSummary> earlySeal;
 
-  public OpenLoad(SessionState session, String label, Load load) {
+  public OpenLoad(SessionState session, String label, Load load, boolean isTemporaryTable) {
     this.label = label;
+    this.isTemporaryTable = isTemporaryTable;
     this.load = load;
     long bufferBytes =
         Math.clamp(
@@ -74,6 +76,11 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
       hasWorkerWrite = false;
       workerRows = null;
     }
+  }
+
+  @Override
+  public boolean isTemporaryTable() {
+    return isTemporaryTable;
   }
 
   /** Sets how the workers hash the rows of the current statement. */

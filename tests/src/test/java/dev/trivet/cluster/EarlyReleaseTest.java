@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.node.Node;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
+import dev.trivet.storage.table.StorageMessages.LoadInventory;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** A stalled round or reply causes neither a release nor a full disk. */
 class EarlyReleaseTest extends ModelFixture {
+  private static final long MIN_FREE_BYTES = 100_000;
   private static final String CREATE_TABLE =
       "CREATE TABLE %s AS SELECT i AS id, md5(i::text) AS note FROM generate_series(1, %d) s(i)";
 
@@ -90,8 +93,70 @@ class EarlyReleaseTest extends ModelFixture {
 
     getClient().assertRows("SELECT count(DISTINCT note) FROM source", "10000");
     assertThat(loadInputFlags).containsExactly(false);
+    // Bug 3660.
+    executeSql("CREATE TEMPORARY TABLE report AS SELECT * FROM source");
+    executeSql("INSERT INTO report SELECT * FROM source");
+    executeSql("CREATE TABLE head AS SELECT * FROM source LIMIT 10");
+    executeSql("CREATE TABLE tail AS SELECT * FROM source OFFSET 9990");
+    assertThat(loadInputFlags).containsExactly(false);
     executeSql("INSERT INTO source SELECT * FROM source");
     assertThat(loadInputFlags).contains(true);
+  }
+
+  @Test
+  void loadThatRollsBackReleasesNothing() throws SQLException {
+    startClusterWithDroppedTable();
+    executeSql("BEGIN");
+    executeSql(CREATE_TABLE.formatted("uncommitted", 300_000));
+    cluster.getNode("worker-0").getDisks().getFirst().setMaxFreeBytes(MIN_FREE_BYTES);
+    waitUntilDroppedTableIsReleased();
+    executeSql("ROLLBACK");
+
+    ExpectedFailure.assertBugShows(
+        3660, "no dropped table", () -> executeSql("UNDROP TABLE small"));
+  }
+
+  /** The worker's free space shrinks by the size of the spool, as on a shared file system. */
+  @Test
+  void spoolOnTheFileSystemOfAWorkerReleasesNothing() throws SQLException {
+    startClusterWithDroppedTable();
+    executeSql(CREATE_TABLE.formatted("large", 300_000));
+    Disk coordinatorDisk = cluster.getNode(COORDINATOR).getDisks().getFirst();
+    Disk workerDisk = cluster.getNode("worker-0").getDisks().getFirst();
+    long tableBytes =
+        cluster.getWorker("worker-0").getStorage().listInventory().loads().stream()
+            .mapToLong(LoadInventory::storedBytes)
+            .sum();
+    workerDisk.setMaxFreeBytes(tableBytes / 2);
+    executeSql("BEGIN");
+    executeSql("DECLARE idle CURSOR FOR SELECT * FROM large");
+    executeSql("FETCH 1 FROM idle");
+    long coordinatorBytes = coordinatorDisk.listFileSizes().sum();
+    workerDisk.setMaxFreeBytes(Math.max(MIN_FREE_BYTES, tableBytes / 2 - coordinatorBytes));
+    waitUntilDroppedTableIsReleased();
+    executeSql("COMMIT");
+
+    ExpectedFailure.assertBugShows(
+        3661, "no dropped table", () -> executeSql("UNDROP TABLE small"));
+  }
+
+  private void startClusterWithDroppedTable() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    executeSql(CREATE_TABLE.formatted("small", 1000));
+    executeSql("DROP TABLE small");
+  }
+
+  private void waitUntilDroppedTableIsReleased() {
+    InProcessCluster.waitUntil(
+        "the dropped table is released",
+        () ->
+            cluster
+                .getCoordinator(COORDINATOR)
+                .getCatalog()
+                .getLocalState()
+                .retention()
+                .listDroppedTables()
+                .isEmpty());
   }
 
   private void limitFreeSpace(double freeFraction) {

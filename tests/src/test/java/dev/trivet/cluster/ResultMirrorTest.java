@@ -79,6 +79,29 @@ class ResultMirrorTest extends ClusterFixture {
     }
   }
 
+  /** Bug 3662. Each result alone is below the limit. */
+  @Test
+  void mirrorsOfIdleCursorsTakeAtMostATwentiethOfADisk() throws SQLException {
+    long capacityBytes = 200 << 20;
+    for (String nodeId : cluster.getWorkerIds()) {
+      cluster.getNode(nodeId).getDisks().getFirst().setCapacityBytes(capacityBytes);
+    }
+    try (Connection connection = cluster.connect()) {
+      String query = QUERY.formatted(1, "generate_series(1, 150000) id");
+      ResultSet rows = openCursor(connection.createStatement(), query);
+      for (int index = 0; index < 7; index++) {
+        rows = openCursor(connection.createStatement(), query);
+      }
+      for (String nodeId : cluster.getWorkerIds()) {
+        FragmentService fragments = cluster.getWorker(nodeId).getFragments();
+        InProcessCluster.waitUntil(
+            nodeId + " holds mirrors of at most 5% of capacityBytes",
+            () -> fragments.getTemporaryBytes() <= capacityBytes / 20);
+      }
+      assertAllRows(rows, 150_000, 1);
+    }
+  }
+
   private static ResultSet openCursor(Statement statement, String query) throws SQLException {
     statement.getConnection().setAutoCommit(false);
     statement.setFetchSize(1);

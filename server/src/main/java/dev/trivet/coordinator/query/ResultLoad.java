@@ -10,6 +10,8 @@ public non-sealed interface ResultLoad extends ResultTarget {
   /** Returns a target that has no rows. Those sent to an earlier target are discarded. */
   LoadTarget beginWrite();
 
+  boolean isTemporaryTable();
+
   /** Returns null if the rows need no hashes. */
   MultisetHash.@Nullable Scheme getHashScheme();
 

@@ -77,7 +77,13 @@ record LoadCommands(StatementContext context, QueryRecord record) {
             .or(
                 () ->
                     beginLoad(context, transaction, table)
-                        .map(load -> new OpenLoad(session, label, load)));
+                        .map(
+                            load ->
+                                new OpenLoad(
+                                    session,
+                                    label,
+                                    load,
+                                    context.getAccess().isSessionObject(table))));
     open.ifPresent(session.transaction()::setOpenLoad);
     return open;
   }

@@ -71,7 +71,7 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
 
   /** Returns false, and leaves {@code load} unfinished, if the query has no rows. */
   static boolean writeLoad(SessionState session, Load load, Function<ResultLoad, QueryResult> run) {
-    try (OpenLoad open = new OpenLoad(session, "", load);
+    try (OpenLoad open = new OpenLoad(session, "", load, /* isTemporaryTable= */ false);
         QueryResult result = run.apply(open)) {
       LoadedRows sent = open.getWorkerRows();
       long rowCount = sent == null ? 0 : sent.summary().getRowCount();
