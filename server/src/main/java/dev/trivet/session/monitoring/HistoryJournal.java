@@ -1,6 +1,7 @@
 package dev.trivet.session.monitoring;
 
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.Disk;
@@ -10,13 +11,16 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +36,11 @@ final class HistoryJournal implements AutoCloseable {
   private static final String DIRECTORY = "history-journal";
   private static final String ENTRY_SUFFIX = ".entry";
 
+  /** Bounds the backlog of a stall, behind which later entries are not durable in time. */
+  private static final int MAX_UNAWAITED_CHANGE_COUNT = 512;
+
   private final Disk disk;
+  private final LongSupplier nanoTime;
   private final Duration writeTimeout;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("history-journal").factory());
@@ -45,11 +53,18 @@ final class HistoryJournal implements AutoCloseable {
   /** The files that may exist. After the construction, only {@code executor} uses it. */
   private final Set<String> writtenNames = new HashSet<>();
 
-  /** The latest change that exceeded {@code writeTimeout}. Later ones are queued behind it. */
-  private volatile CompletableFuture<Void> overdueChange = CompletableFuture.completedFuture(null);
+  private final AtomicInteger pendingChangeCount = new AtomicInteger();
+
+  /** When the change that {@code executor} is applying began. */
+  private volatile OptionalLong changeStartNanos = OptionalLong.empty();
 
   HistoryJournal(Disk disk, Duration writeTimeout) {
+    this(disk, writeTimeout, Clock.getSystemClock()::getNanoTime);
+  }
+
+  HistoryJournal(Disk disk, Duration writeTimeout, LongSupplier nanoTime) {
     this.disk = disk;
+    this.nanoTime = nanoTime;
     this.writeTimeout = writeTimeout;
     disk.list(DIRECTORY).stream()
         .filter(name -> name.endsWith(ENTRY_SUFFIX))
@@ -58,8 +73,8 @@ final class HistoryJournal implements AutoCloseable {
   }
 
   /**
-   * Returns once {@code entry} is durable, or after {@code writeTimeout}, or at once while {@link
-   * #overdueChange} is incomplete. A batch removes its entries from the buffer before it deletes
+   * Returns once {@code entry} is durable, or after {@code writeTimeout}, or at once behind a write
+   * that has already taken that long. A batch removes its entries from the buffer before it deletes
    * their files, so no file is left of an entry that {@code isUnstored} finds in the buffer.
    */
   void writeEntry(HistoryEntry entry, BooleanSupplier isUnstored) {
@@ -139,21 +154,38 @@ final class HistoryJournal implements AutoCloseable {
   }
 
   private void awaitChange(Runnable change) {
+    boolean skipsWait =
+        pendingChangeCount.incrementAndGet() <= MAX_UNAWAITED_CHANGE_COUNT && isDiskStalled();
     try {
       CompletableFuture<Void> result =
-          CompletableFuture.runAsync(change, executor)
+          CompletableFuture.runAsync(() -> applyChange(change), executor)
               .whenComplete(
                   (_, error) -> {
                     if (error != null) {
                       LOG.warn("Cannot write to {}: {}", DIRECTORY, error.getMessage());
                     }
                   });
-      if (overdueChange.isDone() && !Futures.awaitQuietly(List.of(result), writeTimeout)) {
-        overdueChange = result;
+      if (!skipsWait) {
+        boolean _ = Futures.awaitQuietly(List.of(result), writeTimeout);
       }
     } catch (RejectedExecutionException | TrivetException _) {
       // The node is stopping. A statement that has committed must not report an error.
     }
+  }
+
+  private void applyChange(Runnable change) {
+    changeStartNanos = OptionalLong.of(nanoTime.getAsLong());
+    try {
+      change.run();
+    } finally {
+      changeStartNanos = OptionalLong.empty();
+      pendingChangeCount.decrementAndGet();
+    }
+  }
+
+  private boolean isDiskStalled() {
+    return changeStartNanos.stream()
+        .anyMatch(startNanos -> nanoTime.getAsLong() - startNanos >= writeTimeout.toNanos());
   }
 
   private static List<String> listFileNames(List<HistoryEntry> entries) {

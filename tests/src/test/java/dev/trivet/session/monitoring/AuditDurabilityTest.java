@@ -23,6 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +114,41 @@ class AuditDurabilityTest {
         client.connection().setNetworkTimeout(Runnable::run, 60_000);
         client.execute("COMMENT ON TABLE orders IS 'a';".repeat(500));
       }
+    }
+  }
+
+  /** Bug 3700. Statements that skipped their wait behind a backlog kept it from ending. */
+  @Test
+  void statementsWaitAgainOnceTheStalledWriteHasEnded(@TempDir Path directory) throws SQLException {
+    Duration timeout = Duration.ofMillis(200);
+    AtomicLong nanoTime = new AtomicLong();
+    Semaphore permits = new Semaphore(0);
+    AtomicInteger writeCount = new AtomicInteger();
+    Disk disk = new Disk(directory);
+    disk.setSpaceGuard(
+        _ -> {
+          writeCount.incrementAndGet();
+          permits.acquireUninterruptibly();
+          return () -> {};
+        });
+    String comment = "COMMENT ON TABLE orders IS 'a';";
+    try (HistoryJournal journal = new HistoryJournal(disk, timeout, nanoTime::get)) {
+      cluster.getCoordinator(COORDINATOR).getSessions().getQueryHistory().setJournal(journal);
+      while (writeCount.get() < 1) {
+        executeSql(comment);
+      }
+      nanoTime.set(timeout.toNanos());
+      executeSql(comment.repeat(20));
+      permits.release();
+      while (writeCount.get() < 2) {
+        executeSql(comment);
+      }
+      long startNanos = System.nanoTime();
+      executeSql(comment.repeat(10));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(timeout.multipliedBy(9));
+    } finally {
+      permits.release(Integer.MAX_VALUE / 2);
     }
   }
 
