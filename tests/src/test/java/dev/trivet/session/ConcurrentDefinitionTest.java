@@ -104,6 +104,15 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           CREATE TEMP TABLE copy AS TABLE archive | CREATE TABLE @a.archive (price int, id int); GRANT INSERT ON archive TO @user | INSERT INTO archive TABLE copy
           CREATE TABLE copy (LIKE archive) | CREATE TABLE @a.archive AS SELECT 5 AS price, 1 AS id; CREATE VIEW @a.whole AS TABLE @a.archive; GRANT SELECT ON whole TO @user | CREATE VIEW own AS TABLE whole; INSERT INTO copy TABLE own
           SELECT price FROM orders | ALTER TABLE orders DROP price, ADD tax int | INSERT INTO archive TABLE orders
+          TABLE @a.orders | ALTER TABLE @b.orders DROP price, ADD tax int; ALTER SCHEMA @a RENAME TO @old; ALTER SCHEMA @b RENAME TO @a | INSERT INTO archive TABLE @a.orders
+          TABLE @a.orders | DROP SCHEMA @a CASCADE; CREATE SCHEMA @a AUTHORIZATION @user; CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON @a.orders TO @user | INSERT INTO archive TABLE @a.orders
+          TABLE secrets | CREATE TABLE @a.secrets AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON secrets TO @user | INSERT INTO archive TABLE secrets
+          TABLE orders | ALTER TABLE @b.orders DROP price, ADD tax int; REVOKE USAGE ON SCHEMA @a FROM @user | INSERT INTO archive TABLE orders
+          SELECT price FROM orders | ALTER TABLE orders DROP price, ADD tax int | CREATE TEMP TABLE copy AS TABLE orders; INSERT INTO archive TABLE copy
+          SELECT price FROM orders | ALTER TABLE orders DROP price, ADD tax int | CREATE VIEW own AS TABLE orders; INSERT INTO archive TABLE own
+          SELECT price FROM orders | ALTER TABLE orders DROP price, ADD tax int | MERGE INTO archive USING orders o(p, q) ON false WHEN NOT MATCHED THEN INSERT VALUES (p, q)
+          SELECT price FROM orders | ALTER TABLE orders DROP price, ADD tax int | UPDATE @b.orders SET price = q FROM @a.orders o(p, q)
+          SELECT price FROM orders | ALTER TABLE orders DROP price, ADD tax int | DELETE FROM @b.orders WHERE EXISTS (SELECT FROM @a.orders o(p, q) WHERE q IS NULL)
           TABLE orders | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 5 AS price, 1 AS id; GRANT SELECT ON orders TO @user | INSERT INTO archive TABLE orders
           SELECT max(id) FROM orders | DROP TABLE orders CASCADE; CREATE TABLE @a.orders AS SELECT 2 AS id, 5 AS price; ALTER TABLE orders OWNER TO @user | INSERT INTO orders VALUES (2)
           TRUNCATE orders | ALTER SCHEMA @a RENAME TO @old | SELECT 1
@@ -150,6 +159,10 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
           TABLE orders | ALTER TABLE orders DROP price | CREATE TABLE copy AS TABLE orders
           TABLE orders | ALTER TABLE orders DROP price | TABLE orders; INSERT INTO archive VALUES (3)
           TABLE order_view | ALTER TABLE orders DROP price | INSERT INTO archive TABLE order_view
+          CREATE MATERIALIZED VIEW stored AS SELECT id FROM orders; COMMIT; BEGIN; TABLE orders | INSERT INTO orders VALUES (3); ALTER TABLE orders DROP price | REFRESH MATERIALIZED VIEW stored
+          ALTER TABLE @b.orders RENAME price TO tax; COMMIT; BEGIN; TABLE orders; DROP TABLE orders CASCADE | INSERT INTO archive VALUES (3) | INSERT INTO archive TABLE orders
+          TABLE secrets | CREATE TABLE @a.secrets AS SELECT 1 AS id; GRANT SELECT ON secrets TO @user | INSERT INTO archive TABLE secrets
+          TABLE orders | ALTER TABLE orders DROP price | CREATE TABLE copy AS TABLE orders; UPDATE @b.orders SET price = 0
           TABLE orders; ALTER TABLE orders DROP price | INSERT INTO archive VALUES (3) | INSERT INTO archive TABLE orders
           CREATE TABLE copy (LIKE orders) | INSERT INTO orders VALUES (3) | INSERT INTO copy TABLE orders; DROP TABLE orders CASCADE
           CREATE TABLE copy (LIKE orders) | ALTER TABLE orders DROP price | INSERT INTO archive VALUES (3)

@@ -33,7 +33,7 @@ final class CopiedColumns {
   private static final int MAX_CHANGED_NAME_COUNT = 100_000;
 
   /** The role {@code roleId} needs USAGE on the schema, unless it is {@link ObjectIds#NONE}. */
-  private record Name(String schemaName, String relationName, long roleId) {}
+  record Name(String schemaName, String relationName, long roleId) {}
 
   /** By the id of the found relation, each name that a lookup has tried. */
   private final Map<Long, Set<Name>> triedNames = new HashMap<>();
@@ -136,7 +136,7 @@ final class CopiedColumns {
   }
 
   /** Includes the committed name, which this transaction may have changed. */
-  private Set<Name> collectNames(long relationId) {
+  Set<Name> collectNames(long relationId) {
     Set<Name> names = new HashSet<>(triedNames.getOrDefault(relationId, Set.of()));
     statementState
         .findRelation(relationId)
@@ -158,7 +158,7 @@ final class CopiedColumns {
         : (firstId.isPresent() || secondId.isPresent());
   }
 
-  private static Optional<Long> findRelationId(Name name, CatalogState state) {
+  static Optional<Long> findRelationId(Name name, CatalogState state) {
     return state
         .database()
         .findSchema(name.schemaName)

@@ -59,12 +59,20 @@ final class ReadSet {
   void beginStatement(CatalogState committedState) {
     statementState = committedState;
     copiedColumns.beginStatement(committedState);
-    shiftedColumns.beginStatement();
+    shiftedColumns.beginStatement(committedState);
   }
 
   void recordTableCreation() {
     copiedColumns.recordTableCreation();
     shiftedColumns.recordTableCreation();
+  }
+
+  void recordRowChange() {
+    shiftedColumns.recordLoad();
+  }
+
+  void recordRefresh() {
+    shiftedColumns.recordRefresh();
   }
 
   CatalogState getStatementState() {
@@ -120,8 +128,8 @@ final class ReadSet {
   void recordReads(Collection<Long> relationIds, CatalogState visibleState) {
     // FOR SYSTEM_TIME AS OF also reads dropped tables, which visibleState lacks.
     for (long relationId : relationIds) {
+      shiftedColumns.recordRead(relationId, copiedColumns.collectNames(relationId));
       copiedColumns.recordRead(relationId);
-      statementState.findRelation(relationId).ifPresent(shiftedColumns::recordRead);
       firstReadVersions.putIfAbsent(relationId, statementState.version());
       resolvedNames.confirmLookups(relationId);
       Optional.ofNullable(statementState.retention().getHistory(relationId).dropped())

@@ -110,6 +110,16 @@ public final class Transaction implements AutoCloseable {
     getReadSet().recordReads(relationIds, snapshot.getState());
   }
 
+  /** Records that the current statement's query selects rows to update, merge or delete. */
+  public void recordRowChange() {
+    getReadSet().recordRowChange();
+  }
+
+  /** Records that the current statement runs the stored query of an existing materialized view. */
+  public void recordRefresh() {
+    getReadSet().recordRefresh();
+  }
+
   /** Records how the current statement has resolved a name. */
   public void recordLookup(NameLookup lookup) {
     getReadSet().recordLookup(lookup);

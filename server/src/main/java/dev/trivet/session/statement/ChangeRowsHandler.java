@@ -25,6 +25,7 @@ record ChangeRowsHandler(Statement.ChangeRows statement) implements StatementHan
         context.resolveTable(
             statement.table(), statement.isUpdate() ? Privilege.UPDATE : Privilege.DELETE);
     RowChange change = changes.beginChange(transaction, table);
+    transaction.recordRowChange();
     Target target = Target.create(context, context.getSnapshot().getTable(table.id()));
     BoundQuery query = target.context().createBinder().bindRowChange(target.table(), statement);
     long rowCount =

@@ -33,6 +33,7 @@ record MergeHandler(Statement.Merge merge) implements StatementHandler {
     Table table = context.resolveTable(merge.table(), merge.clauses().getFirst().getPrivilege());
     checkLoadLabel(context, table);
     RowChange change = changes.beginChange(transaction, table);
+    transaction.recordRowChange();
     Target target = Target.create(context, context.getSnapshot().getTable(table.id()));
     BoundQuery query = target.context().createBinder().bindRowChange(target.table(), merge);
     LoadCommands.reserveStagedBytes(context, table.layout());

@@ -20,6 +20,7 @@ record RefreshViewHandler(Statement.RefreshView refresh) implements StatementHan
     context.getResolver().checkSchemaExists(refresh.view());
     Table view = context.resolveTable(refresh.view(), Privilege.OWN);
     checkOptions(view);
+    transaction.recordRefresh();
     ViewRefresh steps = new ViewRefresh(context, record, transaction, view);
     if (refresh.withData()) {
       steps.refreshRows();
