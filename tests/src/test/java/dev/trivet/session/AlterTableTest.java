@@ -104,6 +104,48 @@ class AlterTableTest extends SqlClientTestBase {
     assertRows("SELECT count(*) FROM @_new NATURAL JOIN @_view NATURAL JOIN @_stored", "1");
   }
 
+  @Test
+  void removingAColumnAliasFailsAfterAConcurrentReplacementOfTheView() throws SQLException {
+    executeSql("CREATE VIEW @_view AS SELECT d FROM @ t (a, b, c, d)");
+    try (SqlClient other = connectWith("")) {
+      other.execute("BEGIN; ALTER TABLE @ DROP note".replace("@", table));
+      executeSql("CREATE OR REPLACE VIEW @_view AS SELECT 30 AS d");
+      other.assertError("COMMIT", "40001", table + "_view");
+    }
+    assertRows("TABLE @_view", "30");
+    executeSql("DROP VIEW @_view");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a FROM (@ CROSS JOIN @_new) j (a, b, c, d, e)",
+        "SELECT (SELECT y FROM (@ CROSS JOIN @_new) j (a, b, c, d)) FROM (SELECT 99 AS y) s",
+        "SELECT a FROM (SELECT * FROM @, @_new) j (a, b, c, d, e)"
+      })
+  void concurrentDropsConflictIfColumnAliasesSpanBothTables(String query) throws SQLException {
+    executeSql("CREATE TABLE @_new AS SELECT 2 AS x, 1 AS y; CREATE VIEW @_view AS " + query);
+    try (SqlClient other = connectWith("")) {
+      other.execute("BEGIN; ALTER TABLE @ DROP amount".replace("@", table));
+      executeSql("ALTER TABLE @_new DROP x");
+      other.assertError("COMMIT", "40001", table + "_new");
+    }
+    assertRows("TABLE @_view", "1");
+  }
+
+  @Test
+  void definitionOfARecursiveViewOmitsAnAddedColumn() throws SQLException {
+    executeSql(
+        """
+        CREATE VIEW @_view AS WITH RECURSIVE w (id, depth) AS (
+          SELECT 1, 0 UNION SELECT amount, w.depth + 1 FROM w NATURAL JOIN @) SELECT id FROM w;
+        ALTER TABLE @ ADD depth int\
+        """);
+    String definition =
+        client.selectRows("SELECT pg_get_viewdef('%s_view'::regclass)".formatted(table)).getFirst();
+    assertRows("SELECT id FROM (%s) s ORDER BY id".formatted(definition), "1", "10");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = ';',

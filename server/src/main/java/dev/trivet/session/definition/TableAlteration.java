@@ -29,6 +29,7 @@ import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.TableDefinitions;
 import dev.trivet.sql.binder.TypeNames;
 import dev.trivet.sql.binder.ViewAnalyzer;
+import dev.trivet.sql.parser.TableReferences;
 import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.ArrayList;
@@ -282,7 +283,15 @@ public final class TableAlteration {
       Optional<String> sql = createAnalyzer(view).findTextWithoutColumn(table, index);
       if (sql.isEmpty()) {
         affected.add(view);
-      } else if (!sql.get().equals(view.sql())) {
+        continue;
+      }
+      if (view.dependencyIds().size() > 1 && TableReferences.hasColumnAliases(view.sql())) {
+        // A concurrent drop in another of the view's tables could shift the same aliases.
+        view.dependencyIds().forEach(transaction.getObjectChanges()::requireRelation);
+      }
+      if (!sql.get().equals(view.sql())) {
+        // A concurrent replacement of the view may no longer be a dependent of the table.
+        transaction.getObjectChanges().requireName(getReader(view).id());
         textEdits.add(new ObjectEdit.SetQueryText(getReader(view).id(), sql.get()));
       }
     }

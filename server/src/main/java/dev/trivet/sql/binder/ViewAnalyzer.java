@@ -32,7 +32,7 @@ public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, Vie
       return view.sql();
     }
     Relation rows = new RelationBinder(context).bindView(view);
-    boolean listsColumns = mayHideColumns && !isUnaffectedByAddedColumns(rows);
+    boolean listsColumns = mayHideColumns && !isUnaffectedByAddedColumns(rows, context);
     Map<Integer, TableReferences.Replacement> replacements = new HashMap<>();
     for (NameBinding binding : context.getNameBindings()) {
       View reader = binding.reader();
@@ -63,8 +63,8 @@ public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, Vie
     return TableReferences.replaceNames(view.sql(), replacements);
   }
 
-  private boolean isUnaffectedByAddedColumns(Relation rows) {
-    return bindsTo(rows, createContext(), view.unpinColumns());
+  private boolean isUnaffectedByAddedColumns(Relation rows, BindContext original) {
+    return bindsTo(rows, original, createContext(), view.unpinColumns());
   }
 
   /** Returns the columns that {@code reader} sees of a relation, or none if it sees all. */
@@ -170,13 +170,18 @@ public record ViewAnalyzer(CatalogSnapshot snapshot, SessionContext session, Vie
 
     BindContext original = createContext();
     Relation before = new RelationBinder(original).bindView(view);
-    return bindsTo(before, context, edited)
-        && original.getPlans().getRecursiveTables().equals(context.getPlans().getRecursiveTables());
+    return bindsTo(before, original, context, edited);
   }
 
-  private static boolean bindsTo(Relation expected, BindContext context, View query) {
+  /** {@code original} has bound {@code expected}, and holds the terms of its recursive CTEs. */
+  private static boolean bindsTo(
+      Relation expected, BindContext original, BindContext context, View query) {
     try {
-      return expected.equals(new RelationBinder(context).bindView(query));
+      return expected.equals(new RelationBinder(context).bindView(query))
+          && original
+              .getPlans()
+              .getRecursiveTables()
+              .equals(context.getPlans().getRecursiveTables());
     } catch (TrivetException error) {
       if (!error.getSqlState().isCausedByStatementText()) {
         throw error;

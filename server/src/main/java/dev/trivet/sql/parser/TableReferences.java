@@ -2,6 +2,7 @@ package dev.trivet.sql.parser;
 
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.parser.PostgresParser.ColumnNameContext;
+import dev.trivet.sql.parser.PostgresParser.CommonTableContext;
 import dev.trivet.sql.parser.PostgresParser.NameListContext;
 import dev.trivet.sql.parser.PostgresParser.QualifiedNameContext;
 import dev.trivet.sql.parser.PostgresParser.StringContext;
@@ -61,6 +62,16 @@ public final class TableReferences {
       }
     }
     return references.applyEdits();
+  }
+
+  /** Returns whether a FROM item or CTE in {@code text} has a list of column aliases. */
+  public static boolean hasColumnAliases(String text) {
+    return new TableReferences(text)
+        .listNodes(NameListContext.class).stream()
+            .map(NameListContext::getParent)
+            .anyMatch(
+                parent ->
+                    parent instanceof TablePrimaryContext || parent instanceof CommonTableContext);
   }
 
   /**
