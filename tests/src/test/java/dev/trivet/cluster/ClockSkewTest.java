@@ -1,12 +1,14 @@
 package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.trivet.catalog.CatalogClock;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.network.Transport;
+import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.loader.FileLoader;
 import dev.trivet.loader.LoadRequest;
 import dev.trivet.node.ReadClock;
@@ -248,6 +250,28 @@ class ClockSkewTest extends LoadFixture {
     executeSql("coordinator-1", "INSERT INTO sales VALUES (1)");
 
     assertThat(selectRows(COORDINATOR, PRESENT_ROWS)).isSubsetOf("1");
+  }
+
+  /** A round shows nothing if its commit's date passes before the read, so there are several. */
+  @Test
+  void correctionOfOneClockRefusesNoEarlierRead() throws SQLException {
+    startClusterWithTables(3);
+
+    ExpectedFailure.assertBugShows(
+        3760,
+        "is ambiguous",
+        () -> {
+          for (int round = 0; round < 20; round++) {
+            executeSql(COORDINATOR, "CREATE TABLE t%d (id int)".formatted(round));
+            String time = selectRows(COORDINATOR, "SELECT now()::text").getFirst();
+            skews.put("coordinator-1", Duration.ofSeconds(4));
+            executeSql("coordinator-1", "INSERT INTO t%d VALUES (1)".formatted(round));
+            skews.put("coordinator-1", Duration.ZERO);
+            executeSql("coordinator-1", "INSERT INTO sales VALUES (1)");
+            String query = "SELECT id FROM t%d FOR SYSTEM_TIME AS OF '%s'".formatted(round, time);
+            assertThatCode(() -> selectRows(COORDINATOR, query)).doesNotThrowAnyException();
+          }
+        });
   }
 
   /** Bug 3622. */
