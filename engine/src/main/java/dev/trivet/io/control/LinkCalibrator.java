@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 
 /** Times transfers to one peer. */
 final class LinkCalibrator {
@@ -35,6 +36,9 @@ final class LinkCalibrator {
 
   /** Long enough to exhaust a traffic shaper's burst, and to make a round trip negligible. */
   private static final double MIN_TRANSFER_SECONDS = 0.1;
+
+  /** A link that slows down during a calibration gets transfers of its former size. */
+  private static final double MAX_TRANSFER_SECONDS = 2;
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(20);
 
@@ -102,19 +106,34 @@ final class LinkCalibrator {
     return rates.reversed().stream().limit(SAMPLE_COUNT).sorted().toList().get(SAMPLE_COUNT / 2);
   }
 
-  /** Uses the peer's clock, from an extra first frame on, because replies queue behind its data. */
   private double timeTransfer(int frameCount) {
-    List<CompletableFuture<Reply<Long>>> calls = new ArrayList<>();
+    return timeFrames(
+        frameCount,
+        clock,
+        () -> transport.call(peerNodeId, new Probe(), payload, account).thenApply(Reply::response));
+  }
+
+  /**
+   * Uses the peer's clock, from an extra first frame on, because replies queue behind its data.
+   * After {@link #MAX_TRANSFER_SECONDS}, it extrapolates from the frames that it has sent.
+   *
+   * @param sendFrame returns the frame's arrival time in nanoseconds
+   */
+  static double timeFrames(
+      int frameCount, Clock clock, Supplier<CompletableFuture<Long>> sendFrame) {
+    long startNanos = clock.getNanoTime();
+    List<CompletableFuture<Long>> calls = new ArrayList<>();
     for (int i = 0; i <= frameCount; i++) {
       if (i >= MAX_IN_FLIGHT_COUNT) {
         Futures.await(calls.get(i - MAX_IN_FLIGHT_COUNT), PEER_TIMEOUT);
+        if (clock.getSecondsSince(startNanos) > MAX_TRANSFER_SECONDS) {
+          break;
+        }
       }
-      calls.add(transport.call(peerNodeId, new Probe(), payload, account));
+      calls.add(sendFrame.get());
     }
     LongSummaryStatistics arrivals =
-        calls.stream()
-            .mapToLong(call -> Futures.await(call, PEER_TIMEOUT).response())
-            .summaryStatistics();
-    return (arrivals.getMax() - arrivals.getMin()) / 1e9;
+        calls.stream().mapToLong(call -> Futures.await(call, PEER_TIMEOUT)).summaryStatistics();
+    return (arrivals.getMax() - arrivals.getMin()) / 1e9 * frameCount / (calls.size() - 1);
   }
 }

@@ -3,6 +3,9 @@ package dev.trivet.io.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.trivet.io.ManualClock;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -57,6 +60,23 @@ class LinkCalibratorTest {
     SimulatedLink link = new SimulatedLink(bytes -> 1e8 + 100 * bytes);
     assertThat(LinkCalibrator.sampleRate(link)).isPositive();
     assertThat(link.sentBytes).isLessThan(2.4e9);
+  }
+
+  /** Bug 3830. */
+  @Test
+  void aLargeTransferOnASlowLinkIsExtrapolated() {
+    ManualClock clock = new ManualClock();
+    long startNanos = clock.getNanoTime();
+    double seconds =
+        LinkCalibrator.timeFrames(
+            1024,
+            clock,
+            () -> {
+              clock.advance(Duration.ofMillis(50));
+              return CompletableFuture.completedFuture(clock.getNanoTime());
+            });
+    assertThat(seconds).isCloseTo(1024 * 0.05, withinPercentage(0.1));
+    assertThat(clock.getSecondsSince(startNanos)).isLessThan(3);
   }
 
   @Test
