@@ -42,7 +42,7 @@ class FailureAttributionTest extends LoadFixture {
   @Test
   void loadAndQueryOutlastStalledSyncsOnEveryNode() {
     startClusterWithTable(InProcessOptions.ofWorkers(2).withCoordinatorCount(3));
-    setDiskFaults(DiskFault.STALLED);
+    stallAllDisks();
     Future<?> load = CompletableFuture.runAsync(() -> commitLoad(0), Thread::startVirtualThread);
     try {
       Clock.getSystemClock()
@@ -225,9 +225,22 @@ class FailureAttributionTest extends LoadFixture {
         () -> cluster.getWorker(nodeId).getFragments().getQueryCount() > 0);
   }
 
+  /**
+   * The reader's disk stalls last: it could not apply an entry that the others commit meanwhile.
+   */
+  private void stallAllDisks() {
+    cluster.getNodeIds().stream()
+        .filter(nodeId -> !nodeId.equals(COORDINATOR))
+        .forEach(nodeId -> setDiskFault(nodeId, DiskFault.STALLED));
+    openSnapshot(COORDINATOR).close();
+    setDiskFault(COORDINATOR, DiskFault.STALLED);
+  }
+
   private void setDiskFaults(DiskFault fault) {
-    for (String nodeId : cluster.getNodeIds()) {
-      cluster.getNode(nodeId).getDisks().forEach(disk -> disk.setFault(fault));
-    }
+    cluster.getNodeIds().forEach(nodeId -> setDiskFault(nodeId, fault));
+  }
+
+  private void setDiskFault(String nodeId, DiskFault fault) {
+    cluster.getNode(nodeId).getDisks().forEach(disk -> disk.setFault(fault));
   }
 }
