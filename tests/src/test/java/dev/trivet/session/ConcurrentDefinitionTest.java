@@ -497,6 +497,17 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
     client.assertError("COMMIT", "40001", "owner");
   }
 
+  /** Bug 3820. */
+  @Test
+  void refusesALoadAfterAShiftOfAnAppendedColumn() throws SQLException {
+    executeSql(user, "CREATE TABLE wide (id int, price int, tax int)");
+    executeSql(user, "BEGIN; TABLE orders");
+    executeSql(client, "ALTER TABLE orders ADD tax int");
+    executeSql(user, "INSERT INTO wide TABLE orders");
+    executeSql(client, "ALTER TABLE orders DROP tax, ADD cost int");
+    user.assertError("INSERT INTO wide TABLE orders", "40001");
+  }
+
   @Test
   void readOnlyUserChangesNoRoleAfterSetRole() throws SQLException {
     executeSql(client, "ALTER USER @user READ ONLY; GRANT @group TO @user");

@@ -71,11 +71,17 @@ final class ShiftedColumns {
       if (hasShiftedColumns(committed, triedNames)) {
         shiftedRelationName = committed.name();
       }
+      // Appended columns are recorded too, because the transaction has now read them.
       List<String> columnNames = committed.getColumnNames();
-      firstColumnNames.putIfAbsent(committed.getKey(), columnNames);
+      firstColumnNames.merge(
+          committed.getKey(), columnNames, (first, now) -> hasPrefix(now, first) ? now : first);
       for (Name name : triedNames) {
-        firstLookups.computeIfAbsent(
-            name, _ -> new FirstLookup(findColumnNames(name), columnNames));
+        FirstLookup first = firstLookups.get(name);
+        if (first == null
+            || (columnNames.size() > first.readColumnNames.size()
+                && hasPrefix(columnNames, first.readColumnNames))) {
+          firstLookups.put(name, new FirstLookup(findColumnNames(name), columnNames));
+        }
       }
     } else if (copiedRelationName != null) {
       shiftedRelationName = copiedRelationName;
