@@ -66,3 +66,19 @@ With `--profile siltmark-240 --scale-factor 30 --seed 77 --runs 1 --warmups 1`, 
 |---|---|---|
 | The 12 queries, geometric mean | 2.35, 2.32, 2.26 | 2.32, 2.28, 2.28 |
 | Load of 432M rows, one run | 91.8 | 87.3 |
+
+## All fixes, with three coordinators
+
+The first command, with `coordinator_count = 3`, alternately. Other tenants of the host took much of the CPU during the first run of each commit.
+
+| In three runs | ded4da57 | 6c44e315 |
+|---|---|---|
+| The 12 queries, geometric mean, s | 0.318, 0.239, 0.276 | 0.294, 0.247, 0.243 |
+| Load of 144M rows from Parquet, s | 45.6, 18.1, 18.6 | 24.6, 21.0, 18.9 |
+| `INSERT` of one row, ms | 31.6, 27.7, 35.3 | 52.3, 30.7, 29.8 |
+| `CREATE VIEW`, ms | 14.6, 12.1, 14.6 | 28.7, 15.1, 15.8 |
+| A `SELECT` of that table, ms | 24.7, 15.1, 17.4 | 21.4, 14.7, 14.7 |
+| A result of a million rows, ms | 1,014, 446, 503 | 669, 440, 514 |
+
+No cost shows for the queries, small commits or large results. In the two quiet runs, the load took 2% and 16% longer, and DDL 1 and 3 ms.
+The earlier runs show no cost for the load, so these do not establish one. Spills, `AS OF` and the result cache were not timed.
