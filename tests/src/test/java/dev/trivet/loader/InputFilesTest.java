@@ -3,6 +3,7 @@ package dev.trivet.loader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,18 @@ class InputFilesTest extends LoadTestBase {
                     () -> changeFile(file, change)))
         .hasMessageContaining("rows.csv: the file was modified, replaced or removed");
     client.assertRows("SELECT count(*) FROM input_files", "0");
+  }
+
+  /** Bug 3800. */
+  @Test
+  void namesTheTruncationOfAGzipHeader() {
+    byte[] header = {0x1f, (byte) 0x8b, 8};
+    assertThatThrownBy(
+            () ->
+                InputFiles.readFile(
+                    Path.of("sales.csv.gz"),
+                    () -> new GZIPInputStream(new ByteArrayInputStream(header))))
+        .hasMessage("sales.csv.gz: cannot read the file: it is truncated");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.DataFile.Split;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -95,6 +97,11 @@ final class InputFiles {
       throw new TrivetException(error.getSqlState(), path + ": " + error.getMessage(), error);
     } catch (AccessDeniedException error) {
       throw new TrivetException(SqlState.IO_ERROR, path + ": permission denied", error);
+    } catch (EOFException error) {
+      // GZIPInputStream gives no message if a header or trailer is incomplete.
+      String detail = Objects.requireNonNullElse(error.getMessage(), "it is truncated");
+      throw new TrivetException(
+          SqlState.IO_ERROR, path + ": cannot read the file: " + detail, error);
     } catch (Exception error) {
       String cause = error.getCause() == null ? "" : " (" + error.getCause() + ")";
       throw new TrivetException(
