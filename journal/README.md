@@ -169,6 +169,7 @@ open ones are in the [known issues](../README.md#known-issues).
 
 - [An independent check of the guarantees under faults](fault-check.md)
 - [An independent check of loading, table definitions and the new SQL](feature-check.md)
+- [Records of requests, checked against the promises](promise-check.md)
 - [The reproduction scripts on this round's package](reproduction-scripts.md)
 - [The differential tester](differential-tester.md)
 - [Generating expressions for the differential tester](expression-generator.md)

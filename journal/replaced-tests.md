@@ -204,6 +204,7 @@ Independent testers (models) read these changes.
 | `DiskQueueTest`, `UpgradeMountTest`, `FileUpgradeTest` | Helper methods moved. | As strict |
 | `MoveSpaceTest` | An expected failure must now pass, and a new case shows bug 1411. | Stricter |
 | `CatalogLimitTest.commitThatWouldStall…` | 4,500 memberships commit, and 1,500 nested roles are refused ([bug 3130](bugs/bug-3130-repeated-changes-of-one-object.md)). | As strict |
+| `FailureAttributionTest.loadAndQueryOutlast…` | The reader's disk stalls last ([bug 3831](bugs/bug-3831-stall-test-raced-a-commit.md)). | As strict |
 | `RevocationCostTest` | It shows cascading revocations. Its old case must pass in `EntryCostTest`. | As strict: the same sizes and bound |
 
 An independent tester (a model) reviewed these two changes for [bug 2471](bugs/bug-2471-clock-far-ahead.md).

@@ -42,3 +42,6 @@ Those of bugs 28, 29, 43 and 41 on 240 workers were left out for their memory.
 |---|---|---|
 | 5 | Its set-up found a second data file, probably the history's, after a slow start. | It passed when run again. |
 | 811 | A `COPY` beside a CPU-bound query took 10.1 times its idle time; the limit is 8. | It passed at 5b79bad1 on a quiet host. |
+
+At 6c44e315, all 203 of those kinds passed unchanged, six at a time, the four large ones included. At 5d2bb208, the set-up of bug 6's script for a
+readable section had found more data files than it expects, as that of bug 5 did.

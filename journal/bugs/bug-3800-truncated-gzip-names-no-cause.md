@@ -4,8 +4,8 @@
 
 **Symptom.** `trivet load` refused the file with "cannot read the file: null".
 
-**Cause.** The JDK's `EOFException` for an incomplete header or trailer has no message.
+**Cause.** The JDK's `EOFException` for an incomplete header has no message.
 
-**Fix.** The error then says that the file is truncated.
+**Fix.** The error then says that the file is truncated. A later cut gives, as before, the last line that was read.
 
 **Test.** `InputFilesTest.namesTheTruncationOfAGzipHeader` fails without the fix.
