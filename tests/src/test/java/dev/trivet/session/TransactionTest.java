@@ -22,14 +22,15 @@ class TransactionTest extends SqlClientTestBase {
   @Test
   void readsOwnWritesAndPublishesThemAtCommit() throws SQLException {
     try (SqlClient other = connectWith("")) {
-      client.execute("BEGIN; CREATE TABLE staged (id int); INSERT INTO staged VALUES (1), (2)");
-      client.execute("INSERT INTO staged SELECT id + 2 FROM staged");
-      client.assertRows("SELECT sum(id) FROM staged", "10");
-      other.assertError("SELECT * FROM staged", "42P01");
+      client.execute(
+          "BEGIN; CREATE TABLE own_writes (id int); INSERT INTO own_writes VALUES (1), (2)");
+      client.execute("INSERT INTO own_writes SELECT id + 2 FROM own_writes");
+      client.assertRows("SELECT sum(id) FROM own_writes", "10");
+      other.assertError("SELECT * FROM own_writes", "42P01");
       client.execute("COMMIT");
-      other.assertRows("SELECT sum(id) FROM staged", "10");
-      client.execute("BEGIN; TRUNCATE staged; ROLLBACK");
-      other.assertRows("SELECT count(*) FROM staged", "4");
+      other.assertRows("SELECT sum(id) FROM own_writes", "10");
+      client.execute("BEGIN; TRUNCATE own_writes; ROLLBACK");
+      other.assertRows("SELECT count(*) FROM own_writes", "4");
     }
   }
 
