@@ -66,8 +66,14 @@ ALTER SYSTEM SET trivet.retention = '3650d';
 \set name objects_in_snapshot
 \ir objects.sql
 
--- The catalog takes a snapshot after 512 entries. Later statements are only in its log.
-SELECT 'CREATE OR REPLACE VIEW filler AS SELECT 1' FROM generate_series(1, 512) \gexec
+-- Since format 7.
+\set name keys_in_snapshot
+\ir keys.sql
+\set name case_in_snapshot
+\ir letter-case.sql
+
+-- The catalog takes a snapshot every 512 entries, so one falls among these. Later statements are only in its log.
+SELECT 'CREATE OR REPLACE VIEW filler AS SELECT 1' FROM generate_series(1, 350) \gexec
 DROP VIEW filler;
 
 SET trivet.load_label = 'second-load';
@@ -97,6 +103,13 @@ CREATE USER writer PASSWORD 'writer-password';
 -- Since format 6.
 \set name objects_in_log
 \ir objects.sql
+
+-- Since format 7.
+\set name keys_in_log
+\ir keys.sql
+\set name case_in_log
+\ir letter-case.sql
+
 CALL trivet.backup(:'backup_directory');
 
 -- Since format 2. The cluster stops before the split is complete.

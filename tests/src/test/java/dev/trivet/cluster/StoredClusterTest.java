@@ -27,6 +27,7 @@ import java.util.StringJoiner;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens copies of the data directories that earlier releases wrote. */
@@ -42,7 +43,15 @@ class StoredClusterTest extends ClusterFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"format-1", "format-2", "format-2-views", "format-4", "format-5", "format-6"})
+      strings = {
+        "format-1",
+        "format-2",
+        "format-2-views",
+        "format-4",
+        "format-5",
+        "format-6",
+        "format-7"
+      })
   void opensWithItsRowsViewsUsersAndLabels(String name) throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve(name), directory);
     startCluster(OPTIONS);
@@ -89,7 +98,7 @@ class StoredClusterTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"format-4", "format-5", "format-6"})
+  @ValueSource(strings = {"format-4", "format-5", "format-6", "format-7"})
   void opensWithItsChangedRowsColumnsAndViews(String clusterName) throws IOException, SQLException {
     copyDirectory(STORED_CLUSTERS.resolve(clusterName), directory);
     startCluster(OPTIONS);
@@ -108,9 +117,15 @@ class StoredClusterTest extends ClusterFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"objects_in_snapshot", "objects_in_log"})
-  void opensWithItsRetainedRowsAndObjects(String schemaName) throws IOException, SQLException {
-    copyDirectory(STORED_CLUSTERS.resolve("format-6"), directory);
+  @CsvSource({
+    "format-6, objects_in_snapshot",
+    "format-6, objects_in_log",
+    "format-7, objects_in_snapshot",
+    "format-7, objects_in_log"
+  })
+  void opensWithItsRetainedRowsAndObjects(String clusterName, String schemaName)
+      throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve(clusterName), directory);
     startCluster(OPTIONS);
     try (Connection connection = cluster.connect()) {
       Jdbc.execute(connection, "SET search_path = " + schemaName);
@@ -149,12 +164,33 @@ class StoredClusterTest extends ClusterFixture {
   }
 
   @Test
-  void restoresItsBackup() throws IOException, SQLException {
-    Path backupDirectory = directory.resolve("backup");
-    copyDirectory(STORED_CLUSTERS.resolve("format-6/backup"), backupDirectory);
-    startCluster(1, 3);
+  void opensWithItsUnenforcedKeysAndEveryType() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-7"), directory);
+    startCluster(OPTIONS);
     try (Connection connection = cluster.connect()) {
-      Jdbc.execute(connection, "CALL trivet.restore('%s')".formatted(backupDirectory));
+      for (String schemaName : List.of("keys_in_snapshot", "keys_in_log")) {
+        assertStoredKeys(connection, schemaName);
+        assertThat(countPastRows(connection, "satisfied", "before_deletion")).isEqualTo(5);
+        Jdbc.execute(connection, "UNDROP TABLE dropped");
+        assertThat(queryRows(connection, "TABLE dropped")).containsExactly("1", "1");
+      }
+    }
+  }
+
+  @Test
+  void restoresItsUnenforcedKeysAndEveryType() throws IOException, SQLException {
+    restoreBackup("format-7");
+    try (Connection connection = cluster.connect()) {
+      assertStoredKeys(connection, "keys_in_snapshot");
+      assertStoredKeys(connection, "keys_in_log");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"format-6", "format-7"})
+  void restoresItsBackup(String clusterName) throws IOException, SQLException {
+    restoreBackup(clusterName);
+    try (Connection connection = cluster.connect()) {
       assertStoredRows(connection);
       assertThat(queryRows(connection, "SELECT count(*), sum(id), sum(extra) FROM changed_in_log"))
           .containsExactly("100|6000|7");
@@ -282,6 +318,38 @@ class StoredClusterTest extends ClusterFixture {
       Jdbc.execute(connection, insert.formatted(""));
       assertThat(countRows(connection, "typed")).isEqualTo(24);
     }
+  }
+
+  private void restoreBackup(String clusterName) throws IOException, SQLException {
+    Path backupDirectory = directory.resolve("backup");
+    copyDirectory(STORED_CLUSTERS.resolve(clusterName).resolve("backup"), backupDirectory);
+    startCluster(1, 3);
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, "CALL trivet.restore('%s')".formatted(backupDirectory));
+    }
+  }
+
+  /** Checks what {@code keys.sql} has left in one schema, which becomes the search path. */
+  private static void assertStoredKeys(Connection connection, String schemaName)
+      throws SQLException {
+    Jdbc.execute(connection, "SET search_path = " + schemaName);
+    assertThat(
+            queryRows(connection, "SELECT id, sum(quantity) FROM violated GROUP BY id ORDER BY id"))
+        .containsExactly("1|30", "2|30", "3|90");
+    assertThat(countRows(connection, "referencing LEFT JOIN violated ON id = parent_id"))
+        .isEqualTo(5);
+    assertThat(countRows(connection, "referencing JOIN satisfied ON id = parent_id")).isEqualTo(2);
+    assertThat(queryRows(connection, "SELECT region, id FROM satisfied ORDER BY id"))
+        .containsExactly("north|1", "south|2", "north|3", "south|4");
+    assertThat(
+            queryRows(
+                connection,
+                "SELECT DISTINCT enforced FROM information_schema.table_constraints"
+                    + " WHERE table_schema = current_schema AND constraint_type <> 'CHECK'"))
+        .containsExactly("NO");
+    assertThat(queryRows(connection, "TABLE all_types_source EXCEPT ALL TABLE all_types"))
+        .isEmpty();
+    assertThat(countRows(connection, "all_types")).isEqualTo(4);
   }
 
   /** Checks what {@code objects.sql} has left in one schema, apart from retained rows. */
