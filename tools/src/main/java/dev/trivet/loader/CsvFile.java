@@ -120,7 +120,7 @@ record CsvFile(Path path, FileOptions options, FieldParsers parsers, LoadListene
         .map(
             range ->
                 new Split(
-                    path,
+                    path.toString(),
                     range.getSizeBytes(),
                     READER_BYTES,
                     absentColumns,

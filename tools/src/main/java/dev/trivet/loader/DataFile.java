@@ -44,10 +44,11 @@ interface DataFile {
    * A part of a file that one thread reads. {@code opener} gives batches of the table's columns.
    * They are NULL in those whose indexes are in {@code absentColumns}.
    *
+   * @param name precedes the split's error messages; for a file, its path
    * @param readerBytes the heap that the reader needs beside a few batches
    */
   record Split(
-      Path file,
+      String name,
       long sizeBytes,
       long readerBytes,
       List<Integer> absentColumns,

@@ -1,6 +1,8 @@
 package dev.trivet.loader;
 
 import dev.hardwood.HardwoodContext;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.DataFile.Split;
@@ -13,11 +15,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
-/** Loads files into one table, all or nothing. */
+/** Loads files, or batches in memory, into one table, all or nothing. */
 public final class FileLoader {
   /** Held, because a logger that is collected forgets its level. */
   private static final Logger HARDWOOD_LOG = Logger.getLogger("dev.hardwood");
@@ -37,55 +40,70 @@ public final class FileLoader {
   public static LoadResult load(LoadRequest request, LoadListener listener) {
     try (HardwoodContext context = HadoopLz4Decompressor.createContext(request.threadCount())) {
       InputFiles files = InputFiles.open(request, listener, context);
-      try (LoadSession session = LoadSession.openWritableSession(request)) {
-        boolean isNewTable = request.createTable() && !session.hasTable();
-        if (isNewTable) {
-          listener.reportNotice(session.createTable(files.readUnchanged(files::inferColumns)));
-        }
-        Optional<LoadTicket> ticket = session.beginLoad();
-        LoadDescription description = session.describeTable();
-        if (ticket.isEmpty()) {
-          session.recordChecksum(
-              readFiles(
-                  files,
-                  description.columns(),
-                  Set.of(),
-                  listener,
-                  splits -> SplitReader.computeChecksum(splits, description, request)));
-          boolean _ = session.commitLoad();
-          return new LoadResult(0, files.getFileCount(), true);
-        }
-        long startNanos = System.nanoTime();
-        Set<Integer> defaultIndexes = ticket.get().defaults().keySet();
-        List<ColumnLayout> columns = ticket.get().target().layout().columns();
-        SplitWriter.WrittenRows rows =
-            readFiles(
-                files,
-                columns,
-                defaultIndexes,
-                listener,
-                splits -> {
-                  reportAbsentColumns(splits, columns, defaultIndexes, listener);
-                  try {
-                    return SplitWriter.writeAll(
-                        ticket.get(),
-                        description.hashScheme(),
-                        splits,
-                        request,
-                        session.createFailureCheck(ticket.get()));
-                  } catch (TrivetException error) {
-                    throw session.explainWriteError(error);
-                  }
-                });
-        if (request.replaceRows() && !isNewTable) {
-          checkReplacement(request, rows.summary().getRowCount());
-        }
-        session.recordChecksum(rows.checksum());
-        session.finishLoad(rows.summary(), Duration.ofNanos(System.nanoTime() - startNanos));
-        boolean isStored = session.commitLoad();
-        return new LoadResult(
-            isStored ? rows.summary().getRowCount() : 0, files.getFileCount(), !isStored);
+      return load(request, files, listener);
+    }
+  }
+
+  /**
+   * Loads batches that the caller produces, in place of the request's files. The table must exist.
+   *
+   * @param columnTypes of the batches, which must be the table's
+   * @param openers each gives a disjoint part of the rows, and is called once, on any thread
+   */
+  public static LoadResult loadBatches(
+      LoadRequest request, List<DataType> columnTypes, List<Callable<BatchReader>> openers) {
+    return load(request, new BatchInput(request.table(), columnTypes, openers), LoadListener.NONE);
+  }
+
+  private static LoadResult load(LoadRequest request, LoadInput input, LoadListener listener) {
+    try (LoadSession session = LoadSession.openWritableSession(request)) {
+      boolean isNewTable = request.createTable() && !session.hasTable();
+      if (isNewTable) {
+        listener.reportNotice(session.createTable(input.readUnchanged(input::inferColumns)));
       }
+      Optional<LoadTicket> ticket = session.beginLoad();
+      LoadDescription description = session.describeTable();
+      if (ticket.isEmpty()) {
+        session.recordChecksum(
+            readSplits(
+                input,
+                description.columns(),
+                Set.of(),
+                listener,
+                splits -> SplitReader.computeChecksum(splits, description, request)));
+        boolean _ = session.commitLoad();
+        return new LoadResult(0, input.getFileCount(), true);
+      }
+      long startNanos = System.nanoTime();
+      Set<Integer> defaultIndexes = ticket.get().defaults().keySet();
+      List<ColumnLayout> columns = ticket.get().target().layout().columns();
+      SplitWriter.WrittenRows rows =
+          readSplits(
+              input,
+              columns,
+              defaultIndexes,
+              listener,
+              splits -> {
+                reportAbsentColumns(splits, columns, defaultIndexes, listener);
+                try {
+                  return SplitWriter.writeAll(
+                      ticket.get(),
+                      description.hashScheme(),
+                      splits,
+                      request,
+                      session.createFailureCheck(ticket.get()));
+                } catch (TrivetException error) {
+                  throw session.explainWriteError(error);
+                }
+              });
+      if (request.replaceRows() && !isNewTable) {
+        checkReplacement(request, rows.summary().getRowCount());
+      }
+      session.recordChecksum(rows.checksum());
+      session.finishLoad(rows.summary(), Duration.ofNanos(System.nanoTime() - startNanos));
+      boolean isStored = session.commitLoad();
+      return new LoadResult(
+          isStored ? rows.summary().getRowCount() : 0, input.getFileCount(), !isStored);
     } catch (SQLException error) {
       throw SqlUrl.translateError(error);
     }
@@ -114,20 +132,20 @@ public final class FileLoader {
   }
 
   /** Gives {@code reading} the splits, and then checks what only the whole input shows. */
-  private static <T> T readFiles(
-      InputFiles files,
+  private static <T> T readSplits(
+      LoadInput input,
       List<ColumnLayout> columns,
       Set<Integer> defaultIndexes,
       LoadListener listener,
       Function<List<Split>, T> reading) {
     T result =
-        files.readUnchanged(
+        input.readUnchanged(
             () -> {
-              List<Split> splits = files.createSplits(columns, defaultIndexes);
+              List<Split> splits = input.createSplits(columns, defaultIndexes);
               listener.reportTotal(splits.stream().mapToLong(Split::sizeBytes).sum());
               return reading.apply(splits);
             });
-    files.checkUnambiguous();
+    input.checkUnambiguous();
     return result;
   }
 
@@ -143,7 +161,7 @@ public final class FileLoader {
           listener.reportNotice(
               "%s: column \"%s\" is missing, and is loaded as %s"
                   .formatted(
-                      split.file(),
+                      split.name(),
                       columns.get(column).name(),
                       defaultIndexes.contains(column) ? "its default" : "NULL"));
         }

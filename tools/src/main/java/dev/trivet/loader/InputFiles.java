@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The files of one load. A file's content, not its name, decides its format. */
-final class InputFiles {
+final class InputFiles implements LoadInput {
   /** The magic number, and then nothing or binary data. A CSV header may start with it too. */
   private static final Pattern PARQUET_PREFIX =
       Pattern.compile("PAR1(\\z|.*[\\x00-\\x08\\x15])", Pattern.DOTALL);
@@ -91,25 +91,31 @@ final class InputFiles {
 
   /** Runs {@code action}, and puts {@code path} before the message of any error. */
   static <T> T readFile(Path path, Callable<T> action) {
+    return readInput(path.toString(), action);
+  }
+
+  /** Calls {@code action}, and puts {@code name} before the message of its error. */
+  static <T> T readInput(String name, Callable<T> action) {
     try {
       return action.call();
     } catch (TrivetException error) {
-      throw new TrivetException(error.getSqlState(), path + ": " + error.getMessage(), error);
+      throw new TrivetException(error.getSqlState(), name + ": " + error.getMessage(), error);
     } catch (AccessDeniedException error) {
-      throw new TrivetException(SqlState.IO_ERROR, path + ": permission denied", error);
+      throw new TrivetException(SqlState.IO_ERROR, name + ": permission denied", error);
     } catch (EOFException error) {
       // GZIPInputStream gives no message if a header or trailer is incomplete.
       String detail = Objects.requireNonNullElse(error.getMessage(), "it is truncated");
       throw new TrivetException(
-          SqlState.IO_ERROR, path + ": cannot read the file: " + detail, error);
+          SqlState.IO_ERROR, name + ": cannot read the file: " + detail, error);
     } catch (Exception error) {
       String cause = error.getCause() == null ? "" : " (" + error.getCause() + ")";
       throw new TrivetException(
-          SqlState.IO_ERROR, path + ": cannot read the file: " + error.getMessage() + cause, error);
+          SqlState.IO_ERROR, name + ": cannot read the file: " + error.getMessage() + cause, error);
     }
   }
 
-  int getFileCount() {
+  @Override
+  public int getFileCount() {
     return files.size();
   }
 
@@ -117,7 +123,8 @@ final class InputFiles {
    * Runs {@code reading}, and throws if a file has changed since it was listed: its splits may then
    * be of two versions. That error replaces one of {@code reading}, which it has probably caused.
    */
-  <T> T readUnchanged(Supplier<T> reading) {
+  @Override
+  public <T> T readUnchanged(Supplier<T> reading) {
     try {
       return reading.get();
     } finally {
@@ -137,12 +144,14 @@ final class InputFiles {
   }
 
   /** Throws if the values of a column, which have all been parsed, have two readings. */
-  void checkUnambiguous() {
+  @Override
+  public void checkUnambiguous() {
     parsers.guard().checkColumns();
   }
 
   /** Returns the columns of the first file and its directories, with types that fit all files. */
-  List<ColumnLayout> inferColumns() {
+  @Override
+  public List<ColumnLayout> inferColumns() {
     DataFile first = files.getFirst();
     List<String> fieldNames = readFile(first.path(), first::readColumnNames);
     List<ColumnLayout> untyped =
@@ -186,7 +195,8 @@ final class InputFiles {
    *
    * @param defaultIndexes the columns that a file may lack because they have a default
    */
-  List<Split> createSplits(List<ColumnLayout> columns, Set<Integer> defaultIndexes) {
+  @Override
+  public List<Split> createSplits(List<ColumnLayout> columns, Set<Integer> defaultIndexes) {
     if (!parsers.options().skipUnknownColumns()) {
       PartitionValues.checkColumnsExist(listedFiles, columns, listener);
     }

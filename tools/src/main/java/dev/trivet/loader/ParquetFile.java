@@ -120,7 +120,7 @@ record ParquetFile(
                 groups.getEndRow());
         splits.add(
             new Split(
-                path,
+                path.toString(),
                 range.getSizeBytes(),
                 memory.readerBytes(),
                 ColumnMatcher.findAbsentColumns(fieldIndexes),

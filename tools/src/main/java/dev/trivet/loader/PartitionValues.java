@@ -136,7 +136,7 @@ record PartitionValues(Map<String, String> valuesByName, FieldParsers parsers) {
     return values.isEmpty()
         ? split
         : new DataFile.Split(
-            split.file(),
+            split.name(),
             split.sizeBytes(),
             split.readerBytes(),
             split.absentColumns().stream().filter(index -> !values.containsKey(index)).toList(),

@@ -122,8 +122,8 @@ final class SplitReader implements AutoCloseable {
   }
 
   private void readSplit(Split split, Consumer<Batch> sink) {
-    try (BatchReader reader = InputFiles.readFile(split.file(), split.opener())) {
-      for (Batch batch; (batch = InputFiles.readFile(split.file(), reader::read)) != null; ) {
+    try (BatchReader reader = InputFiles.readInput(split.name(), split.opener())) {
+      for (Batch batch; (batch = InputFiles.readInput(split.name(), reader::read)) != null; ) {
         Futures.checkInterrupted();
         rowCount.add(batch.rowCount());
         sink.accept(batch);
@@ -132,7 +132,7 @@ final class SplitReader implements AutoCloseable {
       throw new TrivetException(
           SqlState.OUT_OF_MEMORY,
           "%s: the loader's heap of %d MB is full; lower --threads, or raise -Xmx in TRIVET_JAVA_OPTIONS"
-              .formatted(split.file(), Runtime.getRuntime().maxMemory() >> 20),
+              .formatted(split.name(), Runtime.getRuntime().maxMemory() >> 20),
           error);
     }
   }
