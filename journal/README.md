@@ -15,6 +15,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [TPC-H beside DuckDB](tpch.md)
 - [Where the time goes on 240 workers](where-the-time-goes.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [A model on one machine that shows the waiting](pinned-profiles.md)
 - [Testing spills against the whole memory limit](spill-benchmark.md)
 - [Keeping an old cluster as fast as a new one](aging.md)
 

@@ -23,6 +23,7 @@ final class BenchmarkReport {
   private int predictedWithin2xCount;
   private Instant pauseIntervalStart = Instant.now();
   private double longestPauseMillis;
+  private double rooflineSeconds;
   private double cpuSeconds;
   private double duckDbCpuSeconds;
 
@@ -53,8 +54,10 @@ final class BenchmarkReport {
       ResourceUse use,
       @Nullable QueryTimer duckDb) {
     double median = timer.getMedianSeconds();
-    double roofline = use.computeRooflineSeconds(profile, coreCount);
-    ResourceUse.Resource bottleneck = use.findBottleneck(profile, coreCount);
+    double availableCoreCount = coreCount * timer.computeMeanCpuSpeed(profile);
+    double roofline = use.computeRooflineSeconds(profile, availableCoreCount);
+    ResourceUse.Resource bottleneck = use.findBottleneck(profile, availableCoreCount);
+    rooflineSeconds += roofline;
     seconds.add(median);
     if (predictedSeconds <= 2 * median && median <= 2 * predictedSeconds) {
       predictedWithin2xCount++;
@@ -100,6 +103,10 @@ final class BenchmarkReport {
       printLine(
           "roofline over measured time, median query: %.2f; CPU of all nodes: %.1f s",
           Statistics.computeMedian(rooflineRatios), cpuSeconds);
+      double totalSeconds = seconds.stream().mapToDouble(Double::doubleValue).sum();
+      printLine(
+          "all queries: %.2f s, %.2f times their rooflines",
+          totalSeconds, totalSeconds / rooflineSeconds);
     }
     if (!duckDbRatios.isEmpty()) {
       printLine(

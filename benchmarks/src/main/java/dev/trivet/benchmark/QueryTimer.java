@@ -1,12 +1,15 @@
 package dev.trivet.benchmark;
 
 import dev.trivet.benchmark.Workload.Query;
+import dev.trivet.cluster.Profile;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The runs of one query on one engine. After an error or a wrong answer it runs no more. */
@@ -16,6 +19,7 @@ public final class QueryTimer {
   private final Connection connection;
   private final Supplier<Duration> cpuClock;
   private final List<Double> seconds = new ArrayList<>();
+  private final List<Instant> endTimes = new ArrayList<>();
   private double firstSeconds = Double.NaN;
   private double totalCpuSeconds;
   private @Nullable String failure;
@@ -42,6 +46,7 @@ public final class QueryTimer {
       firstSeconds = Double.isNaN(firstSeconds) ? elapsedSeconds : firstSeconds;
       if (!isWarmup) {
         seconds.add(elapsedSeconds);
+        endTimes.add(Instant.now());
         totalCpuSeconds += cpuClock.get().minus(startCpuTime).toNanos() / 1e9;
       }
       failure =
@@ -73,6 +78,18 @@ public final class QueryTimer {
 
   public double getWorstSeconds() {
     return seconds.stream().max(Double::compare).orElse(Double.NaN);
+  }
+
+  /** Returns the mean speed that {@code profile} gave the workers' cores in the timed runs. */
+  double computeMeanCpuSpeed(Profile profile) {
+    return IntStream.range(0, seconds.size())
+        .mapToDouble(
+            run ->
+                profile.computeMeanCpuSpeed(
+                    endTimes.get(run).minusNanos(Math.round(seconds.get(run) * 1e9)),
+                    endTimes.get(run)))
+        .average()
+        .orElse(1);
   }
 
   double getMeanCpuSeconds() {

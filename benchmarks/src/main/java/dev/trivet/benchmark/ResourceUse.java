@@ -66,18 +66,18 @@ public record ResourceUse(
   }
 
   /** Returns the time of the busiest resource if this work were spread perfectly. */
-  double computeRooflineSeconds(Profile profile, int coreCount) {
+  double computeRooflineSeconds(Profile profile, double coreCount) {
     return computeBusySeconds(findBottleneck(profile, coreCount), profile, coreCount);
   }
 
-  Resource findBottleneck(Profile profile, int coreCount) {
+  Resource findBottleneck(Profile profile, double coreCount) {
     return Collections.max(
         List.of(Resource.values()),
         Comparator.comparingDouble(resource -> computeBusySeconds(resource, profile, coreCount)));
   }
 
   /** Returns the time of {@code resource} if its work were spread perfectly. */
-  double computeBusySeconds(Resource resource, Profile profile, int coreCount) {
+  double computeBusySeconds(Resource resource, Profile profile, double coreCount) {
     return switch (resource) {
       case DISK -> divideByTotalRate(diskBytes, profile, ResourceUse::getDiskRate);
       case NETWORK -> divideByTotalRate(networkBytes, profile, ResourceUse::getLinkRate);

@@ -250,6 +250,9 @@ public final class Node implements AutoCloseable {
                 Math.ceilDiv(config.laneCount(), LANES_PER_EVENT_LOOP),
                 config.tls()),
             new Link(clock, config.throttles().linkBytesPerSecond()));
+    opened
+        .getLink()
+        .setDelayNanos(TimeUnit.MICROSECONDS.toNanos(config.throttles().roundTripMicros()) / 2);
     opened.setProbeInterval(
         config.timing().failureTimeout().dividedBy(PROBE_TICKS_PER_FAILURE_TIMEOUT));
     opened.registerOnEventLoop(NodeMessages.Ping.class, _ -> true);

@@ -1,5 +1,7 @@
 package dev.trivet.node;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.network.Tls;
 import java.net.InetAddress;
@@ -39,16 +41,32 @@ public record NodeConfig(
   private static final int MAX_LANE_COUNT = 256;
   private static final int MAX_WORKER_COUNT = 4096;
 
-  /** Token bucket rates that stand in for hardware. A rate of 0 is unlimited. */
+  /**
+   * Token bucket rates that stand in for hardware. A rate of 0 is unlimited.
+   *
+   * @param roundTripMicros twice the delay of every frame that the node sends
+   */
   public record Throttles(
-      long diskBytesPerSecond, long seekBytes, long linkBytesPerSecond, boolean enabled) {
+      long diskBytesPerSecond,
+      long seekBytes,
+      long linkBytesPerSecond,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) long roundTripMicros,
+      boolean enabled) {
     public static final Throttles NONE = new Throttles(0, 0, 0, true);
+
+    private static final long MAX_ROUND_TRIP_MICROS = 1_000_000;
+
+    public Throttles(
+        long diskBytesPerSecond, long seekBytes, long linkBytesPerSecond, boolean enabled) {
+      this(diskBytesPerSecond, seekBytes, linkBytesPerSecond, 0, enabled);
+    }
 
     public static Throttles read(TomlTable table) {
       return new Throttles(
           table.getLong("disk_bytes_per_second", 0, Long.MAX_VALUE, 0),
           table.getLong("seek_bytes", 0, Long.MAX_VALUE, 0),
           table.getLong("link_bytes_per_second", 0, Long.MAX_VALUE, 0),
+          table.getLong("round_trip_micros", 0, MAX_ROUND_TRIP_MICROS, 0),
           table.getBoolean("enabled", true));
     }
   }

@@ -2,6 +2,7 @@ package dev.trivet.cluster;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.cpu.CpuAffinity;
 import dev.trivet.node.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -88,6 +90,19 @@ record ClusterDirectory(Path root) {
     writeFile(getSettingsFile(), JSON.writeValueAsString(settings));
   }
 
+  /** Returns the cores of this machine that the nodes divide, if the profile pins them. */
+  List<Integer> readCores() {
+    try {
+      return CpuAffinity.parseCores(Files.readString(getCoresFile()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + getCoresFile(), e);
+    }
+  }
+
+  void writeCores(List<Integer> cores) {
+    writeFile(getCoresFile(), CpuAffinity.formatCores(cores) + "\n");
+  }
+
   void createMissingSecrets() {
     for (Path file : new Path[] {getSecretFile(), getPasswordFile()}) {
       if (!Files.exists(file)) {
@@ -155,6 +170,10 @@ record ClusterDirectory(Path root) {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
+  }
+
+  private Path getCoresFile() {
+    return root.resolve("cores");
   }
 
   private Path getSettingsFile() {

@@ -27,13 +27,32 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
 
   /** Returns the coordinators, then the workers. */
   List<ClusterNode> createNodes() {
+    return createProfileNodes().stream()
+        .filter(node -> !settings.retiredNodeIds().contains(node.getNodeId()))
+        .toList();
+  }
+
+  /** Throws if the profile's workers need more than {@code hostCores}. */
+  CoreAssignment assignCores(List<Integer> hostCores) {
+    return new CoreAssignment(createProfileNodes(), hostCores);
+  }
+
+  /** Returns the index of {@code worker} among the profile's workers. */
+  int getWorkerIndex(ClusterNode worker) {
+    return worker.address().port() - settings.basePort() - WORKER_PORT_OFFSET;
+  }
+
+  private List<ClusterNode> createProfileNodes() {
     Profile profile = settings.profile();
     Hosts hosts = getHosts();
     List<ClusterNode> nodes = new ArrayList<>();
-    long linkRate = profile.workerGroups().getFirst().throttles().linkBytesPerSecond();
+    Throttles link = profile.workerGroups().getFirst().throttles();
     Profile.WorkerGroup coordinators =
         new Profile.WorkerGroup(
-            1, 1, new Throttles(0, 0, linkRate, true), COORDINATOR_MEMORY_BYTES);
+            1,
+            1,
+            new Throttles(0, 0, link.linkBytesPerSecond(), link.roundTripMicros(), true),
+            COORDINATOR_MEMORY_BYTES);
     for (int i = 0; i < profile.coordinatorCount(); i++) {
       int port = settings.basePort() + COORDINATOR_PORT_OFFSET + i;
       NodeAddress address =
@@ -48,7 +67,6 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
           new NodeAddress("worker-" + i, hosts.getWorkerHost(i), port, profile.getRack(i));
       nodes.add(createNode(address, ClusterNode.NO_SQL_PORT, workers.get(i)));
     }
-    nodes.removeIf(node -> settings.retiredNodeIds().contains(node.getNodeId()));
     return nodes;
   }
 
@@ -72,23 +90,29 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
             coordinator.sqlPort() + WEB_PORT_OFFSET);
   }
 
-  /** Returns the cores of all hosts that run workers. */
+  /** Returns the workers' own cores, or else those of all hosts that run workers. */
   int getWorkerCoreCount() {
-    return getHosts().coresPerHost() * getHosts().workerHosts().size();
+    int pinnedCount = settings.profile().getPinnedCoreCount();
+    return pinnedCount > 0
+        ? pinnedCount
+        : getHosts().coresPerHost() * getHosts().workerHosts().size();
   }
 
   Throttles getThrottles(ClusterNode node) {
     return settings.changedThrottles().getOrDefault(node.getNodeId(), node.hardware().throttles());
   }
 
-  /** Returns the lanes of a node: its share of its host's cores, if its memory allows. */
+  /**
+   * Returns the lanes of a node: its own cores or its share of its host's, if its memory allows.
+   */
   int getLaneCount(ClusterNode node) {
     int coreShare =
         node.isCoordinator()
             ? Runtime.getRuntime().availableProcessors()
             : getWorkerCoreCount() / settings.profile().getWorkerCount();
+    int coreCount = node.hardware().coreCount() > 0 ? node.hardware().coreCount() : coreShare;
     return Math.clamp(
-        node.hardware().memoryBytes() / MIN_LANE_MEMORY_BYTES, 1, Math.max(1, coreShare));
+        node.hardware().memoryBytes() / MIN_LANE_MEMORY_BYTES, 1, Math.max(1, coreCount));
   }
 
   String formatConfig(ClusterNode node, List<ClusterNode> coordinators) {
@@ -119,6 +143,7 @@ record ClusterLayout(ClusterDirectory directory, ClusterSettings settings) {
             throttles.diskBytesPerSecond(),
             throttles.seekBytes(),
             throttles.linkBytesPerSecond(),
+            throttles.roundTripMicros(),
             settings.throttled()));
     config.put("tls", createTlsTable());
     config.put(

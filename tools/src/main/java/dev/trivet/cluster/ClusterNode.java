@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One node of a {@link LocalCluster}: its files and its process.
@@ -118,23 +119,34 @@ public record ClusterNode(
     return directory.resolve("config.toml");
   }
 
-  /** Starts a JVM in a session of its own, so that it outlives the launcher and its terminal. */
-  void startProcess(List<String> javaCommand) {
+  /** Starts the node's JVM through the commands of {@code prefix}, and returns its pid. */
+  long startProcess(List<String> prefix, List<String> javaCommand) {
     ClusterDirectory.writeProcessFile(
         getArgumentFile(),
         javaCommand.stream()
             .skip(1)
             .map(ClusterNode::quoteArgument)
             .collect(Collectors.joining("\n")));
-    String detacher = Files.isExecutable(SETSID) ? SETSID.toString() : "nohup";
-    ProcessBuilder builder =
-        new ProcessBuilder(
-                detacher,
+    long pid =
+        startDetachedProcess(
+            prefix,
+            List.of(
                 "/bin/sh",
                 "-c",
                 "umask 077; exec \"$0\" \"$1\"",
                 javaCommand.getFirst(),
-                "@" + getArgumentFile())
+                "@" + getArgumentFile()));
+    ClusterDirectory.writeProcessFile(getPidFile(), pid + "\n");
+    return pid;
+  }
+
+  /**
+   * Starts a process in a session of its own, so that it outlives the launcher and its terminal.
+   */
+  long startDetachedProcess(List<String> prefix, List<String> command) {
+    List<String> detacher = List.of(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");
+    ProcessBuilder builder =
+        new ProcessBuilder(Stream.of(detacher, prefix, command).flatMap(List::stream).toList())
             .directory(directory.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
@@ -142,7 +154,7 @@ public record ClusterNode(
     // glibc otherwise gives each thread an arena that keeps its peak size.
     builder.environment().put("MALLOC_ARENA_MAX", "2");
     try {
-      ClusterDirectory.writeProcessFile(getPidFile(), builder.start().pid() + "\n");
+      return builder.start().pid();
     } catch (IOException e) {
       throw new UncheckedIOException("cannot start " + getNodeId(), e);
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
+import dev.trivet.io.cpu.CpuAffinity;
 import dev.trivet.node.NodeState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -69,6 +70,7 @@ final class ClusterStarter {
     try (var _ = directory.acquireLock()) {
       ClusterSettings previous = directory.hasCluster() ? directory.readSettings() : null;
       ClusterSettings settings = chooseSettings(previous, profile, basePort, host);
+      reserveCores(new ClusterLayout(directory, settings), previous);
       if (previous != null && !previous.equals(settings)) {
         LocalCluster.stopNodes(new ClusterLayout(directory, previous).createNodes());
       }
@@ -202,6 +204,22 @@ final class ClusterStarter {
           "in this directory, --host must be one of " + validHosts);
     }
     return newHost;
+  }
+
+  /** Records the launcher's cores for the nodes, unless some keep running on the recorded ones. */
+  private static void reserveCores(ClusterLayout layout, @Nullable ClusterSettings previous) {
+    Profile profile = layout.settings().profile();
+    if (profile.cpuSpeeds() != null) {
+      CpuThrottle.checkPermission();
+    }
+    boolean keepsNodes =
+        layout.settings().equals(previous)
+            && layout.createNodes().stream().anyMatch(node -> node.findProcess().isPresent());
+    if (profile.getPinnedCoreCount() > 0 && !keepsNodes) {
+      List<Integer> cores = CpuAffinity.readCores();
+      var _ = layout.assignCores(cores);
+      layout.directory().writeCores(cores);
+    }
   }
 
   private static void checkBasePort(int port) {

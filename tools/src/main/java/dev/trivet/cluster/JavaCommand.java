@@ -69,7 +69,7 @@ public final class JavaCommand {
     NodeConfig config = NodeConfig.read(configFile);
     boolean isCoordinator = config.coordinatorOptions() != null;
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getJavaProgram());
     command.addAll(
         List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -102,6 +102,10 @@ public final class JavaCommand {
     return command;
   }
 
+  static String getJavaProgram() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
+
   private static List<String> getCoordinatorOptions(NodeConfig config) {
     return List.of(
         "-XX:+UseG1GC",
@@ -125,7 +129,7 @@ public final class JavaCommand {
   }
 
   /** Returns this JVM's class path without the benchmarks and their libraries. */
-  private static Stream<Path> getServerClassPath() {
+  static Stream<Path> getServerClassPath() {
     return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath())
         .filter(entry -> !entry.resolveSibling("").endsWith(BENCHMARK_LIBRARY_DIRECTORY));
@@ -156,7 +160,7 @@ public final class JavaCommand {
     return String.valueOf(jar.getFileName()).replaceFirst("-\\d.*", "");
   }
 
-  private static String joinPaths(Stream<Path> paths) {
+  static String joinPaths(Stream<Path> paths) {
     return paths.map(Path::toString).collect(Collectors.joining(File.pathSeparator));
   }
 }

@@ -106,7 +106,7 @@ public final class LocalCluster implements AutoCloseable {
     return directory.readSettings().profile();
   }
 
-  /** Returns the cores of all hosts that run workers. */
+  /** Returns the workers' own cores, or else those of all hosts that run workers. */
   public int getWorkerCoreCount() {
     return readLayout().getWorkerCoreCount();
   }
@@ -229,7 +229,17 @@ public final class LocalCluster implements AutoCloseable {
       options.addAll(AotCache.open(directory).getJvmOptions());
     }
     options.addAll(jvmOptions);
-    node.startProcess(JavaCommand.create(node.getConfigFile(), options));
+    Profile profile = layout.settings().profile();
+    List<String> prefix =
+        profile.getPinnedCoreCount() > 0
+            ? layout.assignCores(directory.readCores()).createCommandPrefix(node)
+            : List.of();
+    long pid = node.startProcess(prefix, JavaCommand.create(node.getConfigFile(), options));
+    CpuSpeeds speeds = profile.cpuSpeeds();
+    if (speeds != null && !node.isCoordinator()) {
+      node.startDetachedProcess(
+          prefix, CpuThrottle.createCommand(speeds, layout.getWorkerIndex(node), pid));
+    }
   }
 
   /** Calls one node, for example with a fault of {@link IoControl}. */
@@ -290,6 +300,7 @@ public final class LocalCluster implements AutoCloseable {
             Objects.requireNonNullElse(diskBytesPerSecond, current.diskBytesPerSecond()),
             current.seekBytes(),
             Objects.requireNonNullElse(linkBytesPerSecond, current.linkBytesPerSecond()),
+            current.roundTripMicros(),
             true);
     call(nodeId, new IoControl.SetRates(diskBytesPerSecond, linkBytesPerSecond));
     directory.writeSettings(layout.settings().withThrottles(nodeId, changed));

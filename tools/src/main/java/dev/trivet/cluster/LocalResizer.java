@@ -26,7 +26,11 @@ public final class LocalResizer {
         ClusterStarter.awaitReady(before, ClusterStarter.START_TIMEOUT, _ -> false);
       }
       ClusterSettings settings = directory.readSettings();
-      directory.writeSettings(settings.withProfile(settings.profile().withAddedWorkers(count)));
+      ClusterSettings grown = settings.withProfile(settings.profile().withAddedWorkers(count));
+      if (grown.profile().getPinnedCoreCount() > 0) {
+        var _ = new ClusterLayout(directory, grown).assignCores(directory.readCores());
+      }
+      directory.writeSettings(grown);
       try (LocalCluster cluster = new LocalCluster(directory)) {
         List<ClusterNode> workers = cluster.getWorkers();
         List<String> nodeIds =

@@ -151,7 +151,8 @@ final class BenchmarkOptions {
 
   private int getWorkerCoreCount() {
     if (directory == null || !LocalCluster.spansHosts(directory)) {
-      return Runtime.getRuntime().availableProcessors();
+      int pinnedCount = readProfile().getPinnedCoreCount();
+      return pinnedCount > 0 ? pinnedCount : Runtime.getRuntime().availableProcessors();
     }
     try (LocalCluster cluster = LocalCluster.open(directory)) {
       return cluster.getWorkerCoreCount();

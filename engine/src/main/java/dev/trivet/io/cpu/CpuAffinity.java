@@ -12,19 +12,31 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Confines this process to some of its cores, with Linux's {@code taskset}, to inject a fault. */
+/** Confines processes to some of their cores, with Linux's {@code taskset}. */
 public final class CpuAffinity {
   /** {@code taskset} fails if one of the process's threads ends while it runs. */
   private static final int MAX_ATTEMPT_COUNT = 5;
 
   private @Nullable List<Integer> originalCores;
 
-  /** Keeps the cores from {@code startIndex} to before {@code endIndex} of the original ones. */
+  /** Returns the identifiers of the cores that this process may use. */
+  public static List<Integer> readCores() {
+    String output = runTaskset("-pc", Long.toString(ProcessHandle.current().pid()));
+    return parseCores(output.substring(output.lastIndexOf(' ') + 1));
+  }
+
+  /** Returns the list in the form that {@code taskset -c} and {@link #parseCores} accept. */
+  public static String formatCores(List<Integer> cores) {
+    return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+
+  /**
+   * Keeps this process on the cores from {@code startIndex} to before {@code endIndex} of the
+   * original ones.
+   */
   public synchronized void setCores(int startIndex, int endIndex) {
-    String pid = Long.toString(ProcessHandle.current().pid());
     if (originalCores == null) {
-      String output = runTaskset("-pc", pid);
-      originalCores = parseCores(output.substring(output.lastIndexOf(' ') + 1));
+      originalCores = readCores();
     }
     if (startIndex < 0 || startIndex >= endIndex || endIndex > originalCores.size()) {
       throw new TrivetException(
@@ -32,15 +44,14 @@ public final class CpuAffinity {
           "core indexes %d to %d are not a range of the process's %d cores"
               .formatted(startIndex, endIndex, originalCores.size()));
     }
-    String cores =
-        originalCores.subList(startIndex, endIndex).stream()
-            .map(String::valueOf)
-            .collect(Collectors.joining(","));
-    runTaskset("-apc", cores, pid);
+    runTaskset(
+        "-apc",
+        formatCores(originalCores.subList(startIndex, endIndex)),
+        Long.toString(ProcessHandle.current().pid()));
   }
 
   /** Parses a list such as {@code 0-3,8}. */
-  private static List<Integer> parseCores(String list) {
+  public static List<Integer> parseCores(String list) {
     return Arrays.stream(list.strip().split(","))
         .map(range -> Arrays.stream(range.split("-")).mapToInt(Integer::parseInt).toArray())
         .flatMap(bounds -> IntStream.rangeClosed(bounds[0], bounds[bounds.length - 1]).boxed())

@@ -1,21 +1,23 @@
 package dev.trivet.io.network;
 
-import dev.trivet.io.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
-/** Applies a {@link NetworkFault} to the frames that enter and leave a node's sockets. */
+/** Applies a {@link NetworkFault} and the link's delay to the frames of a node's sockets. */
 final class FaultyWire {
   private record HeldFrame(Peer peer, Frame frame, boolean outbound, Runnable delivery) {}
 
-  private final Clock clock;
+  private final Link link;
+  private final DelayLine delayLine;
   private final List<HeldFrame> heldFrames = new ArrayList<>();
   private volatile NetworkFault fault = NetworkFault.NONE;
   private volatile boolean hasFault;
 
-  FaultyWire(Clock clock) {
-    this.clock = clock;
+  FaultyWire(Link link) {
+    this.link = link;
+    delayLine = new DelayLine(link::getTimerClock);
   }
 
   void setFault(NetworkFault newFault) {
@@ -33,6 +35,11 @@ final class FaultyWire {
     return hasFault;
   }
 
+  /** Returns false if a sent frame can bypass {@link #passFrame}. */
+  boolean affectsSentFrames() {
+    return hasFault || link.getDelayNanos() > 0 || delayLine.hasTasks();
+  }
+
   /** Runs {@code delivery} now, after a delay, or when the cut ends. */
   void passFrame(Peer peer, Frame frame, boolean outbound, Runnable delivery) {
     if (isCut(peer, frame, outbound)) {
@@ -43,9 +50,9 @@ final class FaultyWire {
         }
       }
     }
-    long delayMillis = outbound ? fault.delayMillis() : 0;
-    if (delayMillis > 0) {
-      clock.schedule(delayMillis * 1_000_000, delivery);
+    long delayNanos = link.getDelayNanos() + TimeUnit.MILLISECONDS.toNanos(fault.delayMillis());
+    if (outbound && (delayNanos > 0 || delayLine.hasTasks())) {
+      delayLine.addTask(delayNanos, delivery);
     } else {
       delivery.run();
     }

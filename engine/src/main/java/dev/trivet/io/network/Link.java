@@ -34,6 +34,9 @@ public final class Link {
   private final LongAdder sentFrameCount = new LongAdder();
   private volatile double measuredBytesPerSecond = Double.POSITIVE_INFINITY;
   private volatile double roundTripSeconds;
+  private volatile long delayNanos;
+  private volatile boolean isThrottled = true;
+  private volatile Clock timerClock;
   private Usage busyUsage = Usage.NONE;
   private Usage sampledUsage = Usage.NONE;
   private long throughputStartNanos;
@@ -42,6 +45,7 @@ public final class Link {
   /** Creates a link with the rate of each direction, or {@link TokenBucket#UNLIMITED}. */
   public Link(Clock clock, long bytesPerSecond) {
     this.clock = clock;
+    timerClock = clock;
     backlogMeter = new BacklogMeter(clock);
     throughputStartNanos = clock.getNanoTime();
     sendBucket = new TokenBucket(TokenBucket.Direction.SEND, clock, bytesPerSecond);
@@ -53,7 +57,17 @@ public final class Link {
     receiveBucket.setRate(bytesPerSecond);
   }
 
+  /** Sets the simulated propagation delay of every sent frame, which applies while throttled. */
+  public void setDelayNanos(long delayNanos) {
+    this.delayNanos = delayNanos;
+  }
+
+  long getDelayNanos() {
+    return isThrottled ? delayNanos : 0;
+  }
+
   public void setThrottled(boolean throttled) {
+    isThrottled = throttled;
     sendBucket.setEnabled(throttled);
     receiveBucket.setEnabled(throttled);
   }
@@ -126,7 +140,7 @@ public final class Link {
    */
   void setTimerExecutor(@Nullable ScheduledExecutorService executor) {
     if (clock instanceof SystemClock) {
-      Clock timerClock = executor == null ? clock : new SystemClock(executor);
+      timerClock = executor == null ? clock : new SystemClock(executor);
       sendBucket.setClock(timerClock);
       receiveBucket.setClock(timerClock);
     }
@@ -140,6 +154,10 @@ public final class Link {
 
   Clock getClock() {
     return clock;
+  }
+
+  Clock getTimerClock() {
+    return timerClock;
   }
 
   void countSentFrame(Frame frame) {

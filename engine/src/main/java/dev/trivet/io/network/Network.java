@@ -68,7 +68,7 @@ final class Network implements AutoCloseable {
             config.eventLoopCount(),
             new DefaultThreadFactory("event-loop", true),
             NioIoHandler.newFactory());
-    wire = new FaultyWire(link.getClock());
+    wire = new FaultyWire(link);
     EventLoop firstLoop = eventLoops.next();
     link.setTimerExecutor(firstLoop);
     moderator = new WakeupModerator(firstLoop, link);
@@ -296,7 +296,7 @@ final class Network implements AutoCloseable {
 
   private void writeFrame(Peer peer, SendQueue.Entry entry) {
     link.countSentFrame(entry.frame());
-    if (wire.hasFault()) {
+    if (wire.affectsSentFrames()) {
       wire.passFrame(peer, entry.frame(), true, () -> peer.write(entry));
     } else {
       peer.write(entry);
