@@ -91,6 +91,11 @@ public record Sizing(long memoryBytes, int laneCount) {
     return Integer.highestOneBit(Math.clamp(memoryBytes / 32, 8 << 20, 32 << 20));
   }
 
+  /** Returns the stored rows of a split, which the lanes scan and join in about 0.1 s. */
+  public static long getSplitRowCount(int laneCount) {
+    return 1_000_000L * laneCount;
+  }
+
   /** Returns the part of the pool for a worker's copies of small tables. */
   public static long getTableCopyCacheBytes(long memoryBytes) {
     return Math.min(memoryBytes / 64, 64 << 20);

@@ -14,6 +14,7 @@ import dev.trivet.io.disk.TemporaryUsage;
 import dev.trivet.io.message.Call;
 import dev.trivet.io.message.Reply;
 import dev.trivet.io.network.Transport;
+import dev.trivet.plan.Split.TableSplit;
 import dev.trivet.storage.backup.BackupMessages;
 import dev.trivet.storage.backup.BackupService;
 import dev.trivet.storage.file.BackgroundAccounts;
@@ -44,6 +45,7 @@ import dev.trivet.storage.scan.ScanResources;
 import dev.trivet.storage.scan.SharedDeletions;
 import dev.trivet.storage.scan.SharedReads;
 import dev.trivet.storage.scan.TableScan;
+import dev.trivet.storage.scan.TableSplits;
 import dev.trivet.storage.statistics.SketchComparison;
 import dev.trivet.storage.statistics.SketchComparison.FindUnknownValue;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
@@ -273,6 +275,11 @@ public final class Storage implements AutoCloseable {
 
   public ReadAhead createReadAhead(IoAccount account, @Nullable SharedReads sharedReads) {
     return new ReadAhead(scanResources, account, sharedReads);
+  }
+
+  /** See {@link TableSplits#listSplits}. */
+  public List<TableSplit> listSplits(TableVersion table, int[] buckets, long targetRowCount) {
+    return TableSplits.listSplits(scanResources.store(), table, buckets, targetRowCount);
   }
 
   /** See {@link ColumnClustering#isClustered}. */

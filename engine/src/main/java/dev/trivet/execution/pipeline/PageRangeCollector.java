@@ -36,7 +36,7 @@ final class PageRangeCollector implements ScanFilter {
     filters.removeIf(PendingKeyFilter.class::isInstance);
     var collector = new PageRangeCollector(key.findIndex(columns));
     filters.add(collector);
-    executor.inputs.getTables().visitPages(scan, scope.buckets, filters);
+    executor.inputs.getTables().openSource(scan).visitPages(scope.buckets, filters);
     return new Batch(
         collector.bounds[0] <= collector.bounds[1] ? 2 : 0, new LongVector(collector.bounds, null));
   }

@@ -11,6 +11,7 @@ import dev.trivet.plan.Plans;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.storage.scan.ScanCounters;
 import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.scan.SplitSource;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -97,7 +98,7 @@ final class PruningPredictor {
   }
 
   private boolean hasClusteredColumn(Scan scan, int[] columnIndexes) {
-    return Arrays.stream(columnIndexes)
-        .anyMatch(index -> tables.isClustered(scan, buckets, scan.columns().get(index)));
+    SplitSource source = tables.openSource(scan);
+    return Arrays.stream(columnIndexes).anyMatch(index -> source.isClustered(buckets, index));
   }
 }

@@ -4,13 +4,16 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.join.KeyFilter;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Sizing;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.RuntimeFilter;
-import dev.trivet.storage.scan.ParallelScan;
+import dev.trivet.plan.Split;
 import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.scan.SplitScan;
+import dev.trivet.storage.scan.SplitSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Scans the buckets of one scope. Its {@link ScanScheduler} may start the reads before it runs. */
+/** Scans the splits of one scope. Its {@link ScanScheduler} may start the reads before it runs. */
 final class ScanPipeline implements Pipeline {
   private final FragmentExecutor executor;
   private final Scan scan;
@@ -30,7 +33,7 @@ final class ScanPipeline implements Pipeline {
   private final ScanSeries series;
 
   // Guarded by series.
-  private @Nullable ParallelScan plannedScan;
+  private @Nullable SplitScan plannedScan;
   private int plannedBucketCount;
   private boolean acceptsPrefetch = true;
 
@@ -103,7 +106,7 @@ final class ScanPipeline implements Pipeline {
           && (selectBuckets().length < plannedBucketCount || plannedScan.isPlanStale())) {
         discardPlannedScan();
       }
-      ParallelScan ownScan =
+      SplitScan ownScan =
           planSeries(laneFilters.size() == 1 ? laneFilters::getFirst : this::createFilters);
       ownScan.startReads();
       List<BatchReader> readers = ownScan.openReaders(laneFilters);
@@ -114,10 +117,10 @@ final class ScanPipeline implements Pipeline {
   }
 
   /** Plans this scan, and around it those of its series into which its disk runs may extend. */
-  private ParallelScan planSeries(Supplier<List<ScanFilter>> filters) {
+  private SplitScan planSeries(Supplier<List<ScanFilter>> filters) {
     planOtherScans(other -> other.readOrder < readOrder);
-    ParallelScan ownScan = plannedScan == null ? planScan(filters.get()) : plannedScan;
-    planOtherScans(_ -> series.getReadAhead(executor.inputs.getTables()).acceptsRowGroups());
+    SplitScan ownScan = plannedScan == null ? planScan(filters.get()) : plannedScan;
+    planOtherScans(_ -> getSource().acceptsEarlyScans());
     return ownScan;
   }
 
@@ -130,13 +133,18 @@ final class ScanPipeline implements Pipeline {
     }
   }
 
-  private ParallelScan planScan(List<ScanFilter> filters) {
+  private SplitScan planScan(List<ScanFilter> filters) {
     series.unplannedScans.remove(this);
     int[] buckets = selectBuckets();
     plannedBucketCount = buckets.length;
-    FragmentTables tables = executor.inputs.getTables();
-    plannedScan = tables.planScan(scan, buckets, filters, series.getReadAhead(tables), readOrder);
+    List<Split> splits =
+        getSource().listSplits(buckets, Sizing.getSplitRowCount(executor.getLaneCount()));
+    plannedScan = getSource().planScan(splits, filters, readOrder);
     return plannedScan;
+  }
+
+  private SplitSource getSource() {
+    return series.getSource(executor.inputs.getTables());
   }
 
   private void discardPlannedScan() {

@@ -112,7 +112,7 @@ public final class MorselQueue {
     }
   }
 
-  /** See {@link ParallelScan#prefetchRuns}. */
+  /** See {@link SplitScan#prefetchRuns}. */
   synchronized boolean prefetchRuns() {
     chargeRetainedBytes();
     try (StripedFileReader files = new StripedFileReader()) {
@@ -121,7 +121,7 @@ public final class MorselQueue {
     return readAhead.hasPendingSlices(pendingSlices);
   }
 
-  /** See {@link ParallelScan#isPlanStale}. */
+  /** See {@link SplitScan#isPlanStale}. */
   synchronized boolean isPlanStale() {
     double neededBytes = 0;
     long missingBytes = 0;
@@ -135,7 +135,7 @@ public final class MorselQueue {
     return neededBytes < missingBytes;
   }
 
-  /** See {@link ParallelScan#discard}. */
+  /** See {@link SplitScan#discard}. */
   synchronized void discard() {
     close();
     planner.revertCounters();

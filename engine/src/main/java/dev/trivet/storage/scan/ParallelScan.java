@@ -5,11 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * A scan whose first row groups are planned, and whose reads and lanes may start later. Its owner
- * calls either {@link #openReaders} or {@link #discard}, once.
- */
-public final class ParallelScan {
+/** A scan of a stored table's splits, whose first row groups are planned. */
+public final class ParallelScan implements SplitScan {
   private final ScanRequest request;
   private final ScanCounters counters;
   private final MorselQueue morsels;
@@ -26,34 +23,27 @@ public final class ParallelScan {
     morsels = new MorselQueue(request, laneCount, resources, readAhead, counters, diskLag);
   }
 
+  @Override
   public void startReads() {
     morsels.startFirstReads();
   }
 
-  /** Charges the read-ahead budget for the plan of a scan whose lanes start later. */
+  @Override
   public void chargeRetainedBytes() {
     morsels.chargeRetainedBytes();
   }
 
-  /** Starts further reads before any lane needs them, and returns whether more remain. */
+  @Override
   public boolean prefetchRuns() {
     return morsels.prefetchRuns();
   }
 
-  /**
-   * Returns whether the request's filters have become so strict that a new scan would read fewer
-   * bytes than this one still waits for.
-   */
+  @Override
   public boolean isPlanStale() {
     return morsels.isPlanStale();
   }
 
-  /**
-   * Returns a reader for each lane. Together they emit each row once. The caller closes every
-   * reader, while no thread reads it.
-   *
-   * @param laneFilters each lane's filters, which read no other columns than those of the request
-   */
+  @Override
   public List<BatchReader> openReaders(List<List<ScanFilter>> laneFilters) {
     List<BatchReader> readers = new ArrayList<>();
     for (List<ScanFilter> filters : laneFilters) {
@@ -62,7 +52,7 @@ public final class ParallelScan {
     return readers;
   }
 
-  /** Cancels the reads, and subtracts this scan's rows from its counters. */
+  @Override
   public void discard() {
     morsels.discard();
   }

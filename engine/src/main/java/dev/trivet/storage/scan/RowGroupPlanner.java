@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the row groups of a scan's sections, without the pages that filters exclude. */
+/** Lists the row groups of a scan's splits, without the pages that filters exclude. */
 final class RowGroupPlanner {
   private final ScanRequest request;
   private final ScanResources resources;
@@ -52,6 +52,7 @@ final class RowGroupPlanner {
       if (rowGroups.isEmpty()) {
         TimeSlice.checkpoint();
         startSection(sections.takeNext());
+        continue;
       }
       RowGroupView rowGroup = rowGroups.remove();
       int[] pages = selectPages(rowGroup);
@@ -105,9 +106,13 @@ final class RowGroupPlanner {
   private void startSection(ScanSection section) {
     sectionDeletions = null;
     int startWord = 0;
-    for (RowGroupIndex index : section.index().readRowGroups()) {
-      rowGroups.add(new RowGroupView(request.table(), section, index, startWord));
-      startWord = rowGroups.getLast().getEndWord();
+    List<RowGroupIndex> indexes = section.index().readRowGroups();
+    for (RowGroupIndex index : indexes) {
+      RowGroupView rowGroup = new RowGroupView(request.table(), section, index, startWord);
+      startWord = rowGroup.getEndWord();
+      if (sections.containsRowGroup(section, index.getNumber(), indexes.size())) {
+        rowGroups.add(rowGroup);
+      }
     }
   }
 

@@ -2,12 +2,15 @@ package dev.trivet.storage.scan;
 
 import dev.trivet.io.IoAccount;
 import dev.trivet.plan.ReplicaShare;
+import dev.trivet.plan.Split.TableSplit;
 import dev.trivet.storage.table.TableVersion;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * What one scan reads. Rows come in no particular order.
  *
+ * @param splits disjoint parts of the table
  * @param columnIndexes the table columns that the filters and outputs refer to by position
  * @param outputIndexes the emitted columns, as indexes into {@code columnIndexes}
  * @param batchRowCount the maximum row count of an emitted batch
@@ -17,7 +20,7 @@ import java.util.List;
  */
 public record ScanRequest(
     TableVersion table,
-    int[] buckets,
+    List<TableSplit> splits,
     int[] columnIndexes,
     List<ScanFilter> filters,
     int[] outputIndexes,
@@ -27,7 +30,7 @@ public record ScanRequest(
     int readOrder,
     List<ReplicaShare> replicaShares) {
 
-  /** Creates a request without replica shares, whose reads are served in arrival order. */
+  /** Creates a request for whole buckets without replica shares, read in arrival order. */
   public ScanRequest(
       TableVersion table,
       int[] buckets,
@@ -39,7 +42,7 @@ public record ScanRequest(
       IoAccount account) {
     this(
         table,
-        buckets,
+        List.of(new TableSplit(buckets)),
         columnIndexes,
         filters,
         outputIndexes,
@@ -48,6 +51,15 @@ public record ScanRequest(
         account,
         0,
         List.of());
+  }
+
+  /** Returns the buckets of all splits, in ascending order. */
+  public int[] listBuckets() {
+    return splits.stream()
+        .flatMapToInt(split -> Arrays.stream(split.buckets()))
+        .distinct()
+        .sorted()
+        .toArray();
   }
 
   /** Returns the table columns of {@code indexes}, which refer to {@link #columnIndexes}. */

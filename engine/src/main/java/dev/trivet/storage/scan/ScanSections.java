@@ -2,6 +2,7 @@ package dev.trivet.storage.scan;
 
 import dev.trivet.io.Futures;
 import dev.trivet.plan.ReplicaShare;
+import dev.trivet.plan.Split.TableSplit;
 import dev.trivet.storage.file.Section;
 import dev.trivet.storage.file.SectionStore;
 import dev.trivet.storage.format.SectionIndex;
@@ -12,9 +13,10 @@ import dev.trivet.storage.table.Deletions;
 import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
 import java.util.ArrayDeque;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,7 @@ final class ScanSections {
   private final ScanRequest request;
   private final SectionReader replicas;
   private final Deque<ScanSection> localSections = new ArrayDeque<>();
+  private final Map<Integer, List<TableSplit>> splitsByBucket = new HashMap<>();
   private final Map<Long, StoredLoad> remoteLoads = new HashMap<>();
   private final Deque<SectionLocation> missingSections = new ArrayDeque<>();
   private final Deque<CompletableFuture<RemoteSection>> pendingIndexes = new ArrayDeque<>();
@@ -54,8 +57,12 @@ final class ScanSections {
   ScanSections(ScanRequest request, SectionStore store, SectionReader replicas) {
     this.request = request;
     this.replicas = replicas;
-    int[] buckets = request.buckets().clone();
-    Arrays.sort(buckets);
+    int[] buckets = request.listBuckets();
+    for (TableSplit split : request.splits()) {
+      for (int bucket : split.buckets()) {
+        splitsByBucket.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(split);
+      }
+    }
     String owner = "table \"" + request.table().tableName() + "\"";
     for (StoredLoad load : request.table().loads()) {
       for (int bucket : request.table().findStoredBuckets(load, buckets)) {
@@ -91,6 +98,24 @@ final class ScanSections {
     return new ScanSection(load, remote.location(), remote.index(), null, 0);
   }
 
+  /** Returns whether one of the scan's splits has row group {@code number} of {@code section}. */
+  boolean containsRowGroup(ScanSection section, int number, int rowGroupCount) {
+    int bucket = getScanBucket(section.load(), section.location());
+    for (TableSplit split : Objects.requireNonNull(splitsByBucket.get(bucket))) {
+      if (split.containsRowGroup(section.load().loadId(), number, rowGroupCount)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A load may have a multiple of the scan's bucket count. */
+  private int getScanBucket(StoredLoad load, SectionLocation location) {
+    int childCount =
+        request.table().getReplicaMap(load).getBucketCount() / request.table().bucketCount();
+    return location.bucket() / childCount;
+  }
+
   private void addSection(StoredLoad load, SectionLocation location, @Nullable Section local) {
     if (local == null) {
       missingSections.add(location);
@@ -107,10 +132,9 @@ final class ScanSections {
    * the query avoids.
    */
   private double findRemoteFraction(StoredLoad load, SectionLocation location) {
-    int childCount =
-        request.table().getReplicaMap(load).getBucketCount() / request.table().bucketCount();
+    int bucket = getScanBucket(load, location);
     for (ReplicaShare share : request.replicaShares()) {
-      if (share.bucket() == location.bucket() / childCount
+      if (share.bucket() == bucket
           && location.nodeIds().size() == 2
           && location.nodeIds().contains(share.nodeId())) {
         return share.fraction();

@@ -1,2 +1,2 @@
-/** Table scans: row group pruning, read-ahead, the buffer cache, filters and page decoding. */
+/** Scans: splits, row group pruning, read-ahead, the buffer cache, filters and page decoding. */
 package dev.trivet.storage.scan;

@@ -63,7 +63,7 @@ class ReplicaShareScanTest {
     ScanRequest request =
         new ScanRequest(
             table,
-            full.buckets(),
+            full.splits(),
             full.columnIndexes(),
             List.of(),
             full.outputIndexes(),
@@ -71,7 +71,7 @@ class ReplicaShareScanTest {
             /* usesCache= */ true,
             full.account(),
             0,
-            Arrays.stream(full.buckets())
+            Arrays.stream(full.listBuckets())
                 .mapToObj(bucket -> new ReplicaShare(bucket, nodeId, 0.5))
                 .toList());
     assertThat(countRows(cluster.scanRows("a", request))).isEqualTo(expectedRows);

@@ -226,7 +226,7 @@ class ScanTest {
     ReadAhead readAhead = node.storage().createReadAhead(whole.account(), null);
     List<ScanRequest> requests = new ArrayList<>();
     List<ParallelScan> scans = new ArrayList<>();
-    for (int bucket : whole.buckets()) {
+    for (int bucket : whole.listBuckets()) {
       requests.add(
           new ScanRequest(
               table,
