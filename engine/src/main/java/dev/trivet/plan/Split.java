@@ -9,8 +9,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
 public sealed interface Split {
   /**
-   * Part {@code partIndex} of {@code partCount} of the stored order of a table's {@code buckets}.
-   * Each section, the rows of one load in one bucket, is divided by itself, at row groups.
+   * Part {@code partIndex} of {@code partCount} of the stored order of a table's {@code buckets}:
+   * load after load, and row group after row group within a load's section.
    */
   record TableSplit(int[] buckets, int partIndex, int partCount) implements Split {
     public TableSplit {
@@ -25,13 +25,9 @@ public sealed interface Split {
       this(buckets, 0, 1);
     }
 
-    /**
-     * Returns whether a row group of a section of load {@code loadId} is in this part. Boundaries
-     * are offset by the load, so that the sections of many small loads spread over all parts.
-     */
-    public boolean containsRowGroup(long loadId, int rowGroupNumber, int rowGroupCount) {
-      long position = (long) rowGroupNumber * partCount + Math.floorMod(loadId, partCount);
-      return position / rowGroupCount == partIndex;
+    /** Returns whether {@code position} is in this part of a stored order of {@code length}. */
+    public boolean containsPosition(long position, long length) {
+      return partCount == 1 || Math.multiplyExact(position, partCount) / length == partIndex;
     }
   }
 }

@@ -54,6 +54,11 @@ final class ScanSections {
   private final Deque<SectionLocation> missingSections = new ArrayDeque<>();
   private final Deque<CompletableFuture<RemoteSection>> pendingIndexes = new ArrayDeque<>();
 
+  /** By load id, the rows of all earlier loads, which are equal on every worker of a query. */
+  private final Map<Long, Long> loadPositions = new HashMap<>();
+
+  private long tableRowCount;
+
   ScanSections(ScanRequest request, SectionStore store, SectionReader replicas) {
     this.request = request;
     this.replicas = replicas;
@@ -65,6 +70,8 @@ final class ScanSections {
     }
     String owner = "table \"" + request.table().tableName() + "\"";
     for (StoredLoad load : request.table().loads()) {
+      loadPositions.put(load.loadId(), tableRowCount);
+      tableRowCount += load.rowCount();
       for (int bucket : request.table().findStoredBuckets(load, buckets)) {
         var location =
             new SectionLocation(
@@ -100,9 +107,13 @@ final class ScanSections {
 
   /** Returns whether one of the scan's splits has row group {@code number} of {@code section}. */
   boolean containsRowGroup(ScanSection section, int number, int rowGroupCount) {
-    int bucket = getScanBucket(section.load(), section.location());
+    StoredLoad load = section.load();
+    long position =
+        Objects.requireNonNull(loadPositions.get(load.loadId()))
+            + load.rowCount() * (2L * number + 1) / (2L * rowGroupCount);
+    int bucket = getScanBucket(load, section.location());
     for (TableSplit split : Objects.requireNonNull(splitsByBucket.get(bucket))) {
-      if (split.containsRowGroup(section.load().loadId(), number, rowGroupCount)) {
+      if (split.containsPosition(position, tableRowCount)) {
         return true;
       }
     }

@@ -74,11 +74,13 @@ class TableSplitsTest {
   }
 
   @Test
-  void sectionsWithOneRowGroupSpreadOverAllParts() {
-    for (int partIndex = 0; partIndex < 5; partIndex++) {
-      TableSplit split = new TableSplit(ALL_BUCKETS, partIndex, 5);
-      assertThat(IntStream.range(0, 100).filter(loadId -> split.containsRowGroup(loadId, 0, 1)))
-          .hasSize(20);
+  void partsFollowTheOrderOfTheLoads() {
+    table = table.withLoads(table.loads().subList(1, 3));
+    for (int partIndex = 0; partIndex < 2; partIndex++) {
+      BitSet expectedIds = new BitSet();
+      expectedIds.set(900_000 + 1000 * partIndex, 901_000 + 1000 * partIndex);
+      assertThat(scanIds("a", List.of(new TableSplit(ALL_BUCKETS, partIndex, 2))))
+          .isEqualTo(expectedIds);
     }
   }
 
