@@ -233,3 +233,23 @@ The replacements for bugs [2851](bugs/bug-2851-carrier-test-stops-its-detector.m
 
 A second model read the change of `ScrubberTest.completesAPassOnDisksThatAreNeverIdle` (18008282), and found it as strict as before. Its assertion and timeout are
 unchanged. It reads 64 KiB in a simulated second, against a threshold of 8 KiB for each poll, so only the rule for an overdue pass ends the wait.
+
+## Tests of early release
+
+[Early release was deleted](retained-space.md). The model that did so wrote this list, and no other has checked it yet.
+`EarlyReleaseTest` is now `RetainedSpaceTest`, and `ReleasePlanTest` is `HistoryReleaserTest`.
+
+| Test | It required | Replacement |
+|---|---|---|
+| `loadThatRollsBackReleasesNothing`, `spoolOnTheFileSystemOfAWorkerReleasesNothing` | Bugs 3660 and 3661 show. | The same set-up; after two rounds, the table is restored and read. |
+| `RetentionTest.loadsReleaseTheOldestTablesInsteadOfFillingTheDisk` | Loads succeed, and old tables are released. | `loadOnFullDisksFailsUntilTheOperatorReleasesData` |
+| `onlyTheResultOfAWritingStatementIsALoadInput`, `TemporarySpaceTest.loadInputCounts…`, `TemporaryUsageTest` | Which files count as free | None, because the code is deleted. `RoleLimitTest` has the limit of a query. |
+| `unfinishedWritesCountAsUsedSpace`, `writeAwaitsALateReply…` | Writes wait for a release. | `SpaceReserveTest` has the first. No write waits now. |
+| `TemporarySpaceTest.leavesRoomForTheCatalog` | 1 GiB or half stays free. | `filesTakeAtMostHalfOfTheFreeSpace` |
+| `ReleasePlanTest`: `frequentReplacements…`, `absentWorker…`, `manyDrops…`, `manySmallTables…` | Which tables a limit releases | `replacementsAndDropsAreReleasedOnlyWhenTheyExpire`, and `removalBeyondTheRetainedSectionLimitFails` |
+| `ReleasePlanTest`: `fullWorker…`, `spaceOfARewrite…`, `runningMerge…`, `planIsRejected…` | When a shortage releases | None: the plan has no input for space, and names no table. `stalledRoundDoesNotApplyThePreviousRetention` stays. |
+| `ReleasePlanTest`: `mergeLeaves…`, `splitLeaves…`, `retainedRowsOfAnotherWorker…`, `temporaryShortage…` | Merges avoid a release. | `RewriteSpaceTest`, as below |
+| `RewriteSpaceTest.dropDuringASplitAbortsTheSplit`, `splitWaitsIfItsSourceStaysRetained` | The split yields. | `tableThatIsDroppedDuringASplitStaysRetained` and `splitKeepsItsRetainedSource`: the split ends, and the retained rows are read. |
+| `RewriteSpaceTest.splitWaitsForRetainedRows…`, `resizeReportsWhyASplitWaits` | A split that fits waits. | The split does not fit, and the first test ends the wait with the procedure. |
+| `RewriteSpaceTest.delayedRewriteFreesDeletedRows` | Bug 3241 shows. | `rewriteDoesNotWaitForTheRetention` |
+| `ModelCheckerTest.rowsMayExpireOnly…` | The fault checker excuses an expiry beside a full disk. | Stricter: it excuses none. |

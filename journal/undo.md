@@ -22,7 +22,7 @@ bitmap. Its live rows come from the merged load, so compaction needs no new rule
 
 ## Results
 
-- Two simulated days of a load every 30 s retain no file, and 46 to 48 KB of the catalog (`ReleasePlanTest`).
+- Two simulated days of a load every 30 s retain no file, and 46 to 48 KB of the catalog (`HistoryReleaserTest`).
 - 6 million rows in 10 loads, merged into 3, retain 0 bytes. On three workers of 48 MB that share three cores, an aggregate
   of three columns takes 0.34, 0.33, 0.23 and 0.25 s. As of the fifth load it takes 0.25, 0.21, 0.20 and 0.17 s for half the rows:
   no page is skipped by origin.
@@ -37,6 +37,7 @@ bitmap. Its live rows come from the merged load, so compaction needs no new rule
   delayed the effect of a split by a day. They count only in queries that read them.
 - **Fast loads.** A round every few seconds is too late for a small or nearly full disk. `SpaceGuard` holds the writes and asks
   the leader. `RetentionTest` loads and drops 12 tables on disks that hold 5.5, with a round every 3 s.
+  Early release was [deleted later](retained-space.md), and `SpaceGuard` with it.
 
 ## Remaining costs
 

@@ -1,4 +1,4 @@
-# Bug 3241: a rewrite that waits for the retention may no longer fit (open)
+# Bug 3241: a rewrite that waits for the retention may no longer fit
 
 **Found by** an independent tester (a model). The fix of [bug 2790](bug-2790-merge-displaces-undo-data.md) causes it.
 
@@ -7,8 +7,8 @@ while the deleted rows take 16% of the disks. Even a retention of 0 frees nothin
 
 **Cause.** The rewrite waits until its source is not retained, or less than 20% is free. A rewrite may take 80% of the free space, so by then one of over 16% of the capacity does not fit.
 
-**Fix.** None was built. Rewriting such a load at once would release the undo data again, which is worse than a refused load, so the fix of bug 2790 stays.
-These options were examined by reading, and none was tried:
+**Fix.** Since [nothing is released early](../retained-space.md), the rewrite no longer waits for the retention. Its source stays until the deleted rows
+expire or an operator releases them, and that frees their space. While a rewrite could cause a release, these options were examined by reading:
 
 | Option | Why it was not built |
 |---|---|
@@ -17,4 +17,6 @@ These options were examined by reading, and none was tried:
 | Let it take all free space | That raises the limit only from 16% to 20% of the capacity, and fails concurrent loads. |
 | Rewrite some buckets at a time | Only this keeps both the undo data and the loads, so it is left to try. A load would lose buckets under the same id, but leases, the append log and the history name whole loads, and the catalog counts stored and deleted rows only per load. |
 
-**Test.** `RewriteSpaceTest.delayedRewriteFreesDeletedRows` is the expected failure.
+**Test.** `RewriteSpaceTest.rewriteDoesNotWaitForTheRetention` replaces the expected failure.
+
+**Limit.** A load whose live rows exceed 80% of the free space at the `DELETE` is still not rewritten. `system.placement_warnings` now says so.

@@ -2,34 +2,34 @@ package dev.trivet.execution;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFile;
-import dev.trivet.io.disk.TemporaryUsage;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's files for spills, fragment outputs and results. None outlives the process. */
+/**
+ * A node's files for spills, fragment outputs and results. None outlives the process. They take at
+ * most as much space as they leave free, so that loads and the catalog can still be written, also
+ * if several nodes share a file system.
+ */
 public final class TemporarySpace {
   /** The limit on a node's temporary files, per disk. */
   public static final long DEFAULT_LIMIT_BYTES_PER_DISK = 256L << 30;
 
   private static final Logger LOG = LoggerFactory.getLogger(TemporarySpace.class);
   private static final String DIRECTORY = "temporary";
-  private static final long CATALOG_HEADROOM_BYTES = 1L << 30;
   private static final long FREE_SPACE_CHECK_BYTES = 4 << 20;
   private static final Duration FREE_SPACE_CHECK_INTERVAL = Duration.ofMillis(100);
 
@@ -45,12 +45,10 @@ public final class TemporarySpace {
 
   private final long[] writtenBytes;
   private final AtomicLong nextFileNumber = new AtomicLong();
-  private final AtomicLong usedBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
 
-  /** Counts the node's files that are no load's input; null in the space of such an input. */
-  private final @Nullable TemporaryUsage queryUsage;
-
-  private volatile LongSupplier catalogFreeBytes = () -> Long.MAX_VALUE;
+  /** The bytes that the node may reserve before it measures the free space again. */
+  private final AtomicLong allowanceBytes = new AtomicLong();
 
   /** Null if the callers' own threads create and delete the files. */
   private volatile @Nullable FileExecutors fileExecutors;
@@ -75,19 +73,14 @@ public final class TemporarySpace {
     this.disks = disks;
     this.limitBytes = limitBytes;
     parent = null;
-    usedBytes = new AtomicLong();
-    queryUsage = new TemporaryUsage(Clock.getSystemClock());
     writtenBytes = new long[disks.size()];
     diskFreeBytes = new long[disks.size()];
     buffers = new SpillBuffers(disks, pool);
     disks.forEach(disk -> runCleanup(() -> disk.deleteDirectory(DIRECTORY)));
   }
 
-  private TemporarySpace(
-      TemporarySpace parent, AtomicLong usedBytes, @Nullable TemporaryUsage queryUsage) {
+  private TemporarySpace(TemporarySpace parent) {
     this.parent = parent;
-    this.usedBytes = usedBytes;
-    this.queryUsage = queryUsage;
     disks = parent.disks;
     limitBytes = Long.MAX_VALUE;
     writtenBytes = parent.writtenBytes;
@@ -97,32 +90,13 @@ public final class TemporarySpace {
 
   /** Returns a space for one query, whose files also count against this one's limit. */
   public TemporarySpace createQuerySpace() {
-    return new TemporarySpace(this, new AtomicLong(), queryUsage);
-  }
-
-  /**
-   * Returns a view of this query's space, with its current limit, for the rows that it loads into a
-   * table. {@link #getQueryUsage} omits them, so that retained data makes room for them.
-   */
-  public TemporarySpace createLoadInputSpace() {
-    return new TemporarySpace(Objects.requireNonNull(parent), usedBytes, null)
-        .applyLimit(limitBytes);
-  }
-
-  /** Returns the usage of all query spaces of the node. */
-  public TemporaryUsage getQueryUsage() {
-    return Objects.requireNonNull(queryUsage);
+    return new TemporarySpace(this);
   }
 
   /** Sets the limit of a query's space, and returns that space. */
   public TemporarySpace applyLimit(long newLimitBytes) {
     limitBytes = newLimitBytes;
     return this;
-  }
-
-  /** Makes the files leave a gigabyte of {@code freeBytes}, or at least as much as they take. */
-  public void protectCatalog(LongSupplier freeBytes) {
-    catalogFreeBytes = freeBytes;
   }
 
   /**
@@ -228,7 +202,6 @@ public final class TemporarySpace {
       return;
     }
     parent.reserveNodeBytes(byteCount);
-    addQueryUsage(byteCount);
     if (usedBytes.addAndGet(byteCount) > limitBytes) {
       releaseBytes(byteCount);
       throw new TrivetException(
@@ -240,34 +213,43 @@ public final class TemporarySpace {
 
   private void reserveNodeBytes(long byteCount) {
     long totalBytes = usedBytes.addAndGet(byteCount);
-    if (totalBytes % FREE_SPACE_CHECK_BYTES < byteCount
-        && catalogFreeBytes.getAsLong() < Math.min(CATALOG_HEADROOM_BYTES, totalBytes)) {
-      usedBytes.addAndGet(-byteCount);
-      throw new TrivetException(
-          SqlState.DISK_FULL,
-          "temporary files of %d bytes leave too little of the coordinator's disk for its catalog"
-              .formatted(totalBytes));
-    }
     if (totalBytes > limitBytes) {
       usedBytes.addAndGet(-byteCount);
       throw new TrivetException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "temporary files exceed the limit of " + limitBytes + " bytes on one node");
     }
+    if (allowanceBytes.addAndGet(-byteCount) < 0) {
+      findFreeBytes().ifPresent(freeBytes -> checkFreeSpace(byteCount, totalBytes, freeBytes));
+    }
+  }
+
+  /** {@code totalBytes} includes {@code byteCount}, which is not written yet. */
+  private void checkFreeSpace(long byteCount, long totalBytes, long freeBytes) {
+    long spareBytes = freeBytes - byteCount - totalBytes;
+    if (spareBytes < 0) {
+      usedBytes.addAndGet(-byteCount);
+      throw new TrivetException(
+          SqlState.DISK_FULL,
+          "temporary files of %d bytes would exceed the %d bytes that remain free in %s"
+              .formatted(
+                  totalBytes,
+                  Math.max(0, freeBytes - byteCount),
+                  disks.stream().map(Disk::getRoot).toList()));
+    }
+    allowanceBytes.set(Math.min(FREE_SPACE_CHECK_BYTES, spareBytes / 8));
+  }
+
+  /** Returns nothing if no disk can tell. The write then reports the failure. */
+  private OptionalLong findFreeBytes() {
+    return disks.stream().flatMapToLong(disk -> disk.findFreeBytes().stream()).reduce(Long::sum);
   }
 
   void releaseBytes(long byteCount) {
     if (parent != null) {
       parent.releaseBytes(byteCount);
-      addQueryUsage(-byteCount);
     }
     usedBytes.addAndGet(-byteCount);
-  }
-
-  private void addQueryUsage(long byteCount) {
-    if (queryUsage != null && byteCount != 0) {
-      queryUsage.addBytes(byteCount);
-    }
   }
 
   void deleteFile(@Nullable File file) {

@@ -105,6 +105,13 @@ public final class NodeMessages {
   @MessageId("node.get_worker_usage")
   public record GetWorkerUsage() implements Request<WorkerUsage> {}
 
+  /** Asks a worker how much of its disks some loads take. */
+  @MessageId("node.measure_loads")
+  public record MeasureLoads(List<Long> loadIds) implements Request<LoadSpace> {}
+
+  /** {@code loadBytes} includes the staged rows. */
+  public record LoadSpace(long loadBytes, long freeBytes) {}
+
   /** All zero on an idle worker. {@code reservedBytes} leaves out the buffer cache. */
   public record WorkerUsage(int queryCount, long temporaryBytes, long reservedBytes) {}
 

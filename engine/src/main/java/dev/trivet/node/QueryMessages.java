@@ -39,7 +39,6 @@ public final class QueryMessages {
    * @param mirrorNodeIds for each task, where its output is copied; empty for no copies
    * @param firstBlockRowCount the rows of each output's first block; 0 for the usual size
    * @param isResult whether the coordinator reads the outputs
-   * @param isLoadInput whether the outputs are the rows of a load
    * @param releasedAttemptIds attempts whose outputs are no longer needed
    */
   @MessageId("query.run_fragment")
@@ -58,7 +57,6 @@ public final class QueryMessages {
       @Nullable CheckpointSpec checkpoints,
       int firstBlockRowCount,
       boolean isResult,
-      boolean isLoadInput,
       boolean compressesResult,
       List<Long> releasedAttemptIds,
       QueryPriority priority,

@@ -10,7 +10,6 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
 import dev.trivet.io.cpu.CpuScheduler;
 import dev.trivet.io.disk.Disk;
-import dev.trivet.io.disk.TemporaryUsage;
 import dev.trivet.io.message.Call;
 import dev.trivet.io.message.Reply;
 import dev.trivet.io.network.Transport;
@@ -109,7 +108,6 @@ public final class Storage implements AutoCloseable {
   private final AppendPermits appendPermits;
   private final ScanResources scanResources;
   private final List<Thread> backgroundThreads;
-  private volatile TemporaryUsage queryUsage = new TemporaryUsage(Clock.getSystemClock());
 
   /**
    * Recovers the sections on {@code disks}, then registers the handlers.
@@ -372,31 +370,25 @@ public final class Storage implements AutoCloseable {
     return diskSet.getFreeBytes();
   }
 
-  /**
-   * Sets the usage of the files that share the disks, and must cause no release of retained data.
-   */
-  public void setQueryUsage(TemporaryUsage usage) {
-    queryUsage = usage;
-  }
-
   /** Returns the space that is free or holds table data. */
   public long measureCapacityBytes() {
     return store.measureSpace().capacityBytes();
   }
 
-  public long getQueryBytes() {
-    return queryUsage.getUsedBytes();
+  /** Returns the size of the files and the staged rows of {@code loadIds}. */
+  public long sumLoadBytes(List<Long> loadIds) {
+    return loadIds.stream()
+        .mapToLong(id -> store.describeLoad(id).storedBytes() + staging.sumStagedBytes(id))
+        .sum();
   }
 
   public Inventory listInventory() {
-    // A rewrite or merge may start or end during the listing.
-    long earlierRewriteBytes = getRewriteBytes();
     return new Inventory(
         legacyLoads.listVisibleLoads(),
         staging.listLoadIds(),
         historyFile.getHistory(),
         diskSet.getFreeBytes(),
-        store.measureSpace().withRewriteBytes(Math.max(earlierRewriteBytes, getRewriteBytes())),
+        store.measureSpace(),
         removalFile.getVersion(),
         removalFile.getMissingLoadIds());
   }
@@ -406,12 +398,6 @@ public final class Storage implements AutoCloseable {
         request.loadIds().stream()
             .map(store::describeLoad)
             .collect(Collectors.toMap(LoadInventory::loadId, LoadInventory::buckets)));
-  }
-
-  private long getRewriteBytes() {
-    return rewriter.getRewriteBytes()
-        + compactor.getUnfinishedBytes()
-        + queryUsage.getRecentPeakBytes();
   }
 
   private Inventory beginRound(BeginRound request) {

@@ -150,7 +150,7 @@ final class AttemptCheckpoints implements Checkpoints {
     }
 
     private BlockStore openStore() {
-      return attempt.query.openOutput(rangeId, task, 1, /* isLoadInput= */ false);
+      return attempt.query.openOutput(rangeId, task, 1);
     }
   }
 }

@@ -205,12 +205,7 @@ final class FragmentAttempt implements FragmentInputs {
 
     TaskOutput(int task) {
       this.task = task;
-      store =
-          query.openOutput(
-              request.attemptId(),
-              task,
-              request.fragment().residentFraction(),
-              request.isLoadInput());
+      store = query.openOutput(request.attemptId(), task, request.fragment().residentFraction());
     }
 
     List<BatchSink> openSinks() {

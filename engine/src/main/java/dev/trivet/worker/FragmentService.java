@@ -39,7 +39,6 @@ import dev.trivet.node.QueryMessages.ReadTableCopy;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.RateService;
-import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,11 +50,8 @@ import org.slf4j.LoggerFactory;
 public final class FragmentService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FragmentService.class);
 
-  /**
-   * Of the space for table data. Mirrors count as free space, so larger ones of idle cursors would
-   * let retained data fill the disks before {@link SpaceGuard} holds a write.
-   */
-  private static final double MAX_RESULT_MIRROR_FRACTION = SpaceGuard.MIN_FREE_FRACTION / 2;
+  /** Of the space for table data. The mirrors of idle cursors must leave room for spills. */
+  private static final double MAX_RESULT_MIRROR_FRACTION = 0.05;
 
   final Transport transport;
   final Clock clock;
@@ -98,7 +94,6 @@ public final class FragmentService implements AutoCloseable {
     this.cpu = cpu;
     this.sizing = sizing;
     space = new TemporarySpace(disks, memoryPool);
-    storage.setQueryUsage(space.getQueryUsage());
     tableCopyCache = new TableCopyCache(memoryPool);
     queries = new WorkerQueries(transport, clock, space, memoryPool);
 
@@ -242,11 +237,7 @@ public final class FragmentService implements AutoCloseable {
     MirrorBlock request = call.request();
     WorkerQuery query = queries.open(request.queryId(), request.coordinatorId());
     query
-        .openOutput(
-            request.attemptId(),
-            request.task(),
-            request.residentFraction(),
-            /* isLoadInput= */ false)
+        .openOutput(request.attemptId(), request.task(), request.residentFraction())
         .append(call.payload(), call.account());
     return Reply.ofPayload(Reply.NO_PAYLOAD);
   }
@@ -271,7 +262,7 @@ public final class FragmentService implements AutoCloseable {
     long mirrorId = call.request().mirrorId();
     WorkerQuery query = queries.open(mirrorId, call.sourceNodeId());
     query.isResultMirror = true;
-    BlockStore store = query.openOutput(mirrorId, 0, 0, /* isLoadInput= */ false);
+    BlockStore store = query.openOutput(mirrorId, 0, 0);
     store.append(call.payload(), call.account());
     store.flush();
     return Reply.ofPayload(Reply.NO_PAYLOAD);

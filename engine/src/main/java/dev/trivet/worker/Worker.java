@@ -7,6 +7,7 @@ import dev.trivet.execution.MemoryPool;
 import dev.trivet.io.Clock;
 import dev.trivet.io.control.NodeRates;
 import dev.trivet.io.cpu.CpuScheduler;
+import dev.trivet.io.disk.Disk;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.DiskGuard;
 import dev.trivet.node.FileSystemId;
@@ -14,11 +15,12 @@ import dev.trivet.node.MembershipAgent;
 import dev.trivet.node.Node;
 import dev.trivet.node.NodeConfig;
 import dev.trivet.node.NodeMessages.GetWorkerUsage;
+import dev.trivet.node.NodeMessages.LoadSpace;
+import dev.trivet.node.NodeMessages.MeasureLoads;
 import dev.trivet.node.NodeMessages.WorkerUsage;
 import dev.trivet.node.NodeProcess;
 import dev.trivet.node.OomKillMonitor;
 import dev.trivet.node.RateService;
-import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.Storage;
 import dev.trivet.storage.file.WriteMemory.Allocation;
 import dev.trivet.storage.file.WriteMemorySources;
@@ -82,8 +84,7 @@ public final class Worker implements AutoCloseable {
                 /* needsAdmission= */ true));
     DiskGuard diskGuard = node.addService(new DiskGuard(node, storage, readFileSystemId));
     storage.setDiskCheck(diskGuard);
-    SpaceGuard spaceGuard = new SpaceGuard(node, storage);
-    node.getDisks().forEach(disk -> disk.setSpaceGuard(spaceGuard::reserveSpace));
+    node.getDisks().forEach(Disk::enableSpaceReserve);
     // Closes before the disk guard, which the writes need.
     AutoCloseable _ = node.addService(storage::saveStagedRows);
     ExchangeService exchanges = new ExchangeService(transport, config.getSizing());
@@ -107,6 +108,9 @@ public final class Worker implements AutoCloseable {
                 fragments.getQueryCount(),
                 fragments.getTemporaryBytes(),
                 memoryPool.getReservedBytes() - fragments.tableCopyCache.getUsedBytes()));
+    transport.register(
+        MeasureLoads.class,
+        request -> new LoadSpace(storage.sumLoadBytes(request.loadIds()), storage.getFreeBytes()));
     // Last, because the first heartbeat invites requests to every other service.
     node.addService(
         new MembershipAgent(

@@ -114,17 +114,11 @@ final class WorkerQuery {
   }
 
   /** Returns the store of a task's output or mirror, creating it if needed. */
-  synchronized BlockStore openOutput(
-      long attemptId, int task, double residentFraction, boolean isLoadInput) {
+  synchronized BlockStore openOutput(long attemptId, int task, double residentFraction) {
     return getLiveAttempt(attemptId)
         .outputs
         .computeIfAbsent(
-            task,
-            _ ->
-                new BlockStore(
-                    isLoadInput ? space.createLoadInputSpace() : space,
-                    memoryPool.createReservation(),
-                    residentFraction));
+            task, _ -> new BlockStore(space, memoryPool.createReservation(), residentFraction));
   }
 
   synchronized BlockStore getOutput(long attemptId, int task) {

@@ -7,7 +7,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.io.disk.Disk;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,47 +37,27 @@ class TemporarySpaceTest {
         .containsExactly(firstExpectedMegabytes * MEGABYTE, secondExpectedMegabytes * MEGABYTE);
   }
 
-  @Test
-  void loadInputCountsTowardTheQueryLimitButIsNoQueryUsage(@TempDir Path directory) {
-    TemporarySpace space =
-        new TemporarySpace(List.of(new Disk(directory)), new MemoryPool(1 << 30));
-    TemporarySpace querySpace = space.createQuerySpace().applyLimit(100);
-    TemporarySpace inputSpace = querySpace.createLoadInputSpace();
-    querySpace.reserveBytes(30);
-    inputSpace.reserveBytes(60);
-
-    for (TemporarySpace limitedSpace : List.of(querySpace, inputSpace)) {
-      assertThatThrownBy(() -> limitedSpace.reserveBytes(20))
-          .hasFieldOrPropertyWithValue("sqlState", SqlState.CONFIGURATION_LIMIT_EXCEEDED);
-    }
-    assertThat(space.getUsedBytes()).isEqualTo(90);
-    assertThat(space.getQueryUsage().getUsedBytes()).isEqualTo(30);
-    querySpace.releaseBytes(30);
-    inputSpace.releaseBytes(60);
-    assertThat(space.getUsedBytes()).isZero();
-    assertThat(space.getQueryUsage().getUsedBytes()).isZero();
-  }
-
   @ParameterizedTest
   @CsvSource({
-    "1048576, 100, 45, 55",
-    "1048576, 10000, 8970, 8980",
-    "65537, 100, 45, 55",
-    "5000001, 10000, 8970, 8982"
+    "1048576, 100, 49, 50",
+    "1048576, 1000, 490, 500",
+    "65537, 100, 49, 50",
+    "5000001, 1000, 490, 500",
+    "4096, 3, 1, 2"
   })
-  void leavesRoomForTheCatalog(
+  void filesTakeAtMostHalfOfTheFreeSpace(
       long blockBytes,
       long freeMegabytes,
       long minMegabytes,
       long maxMegabytes,
       @TempDir Path directory) {
-    TemporarySpace space =
-        new TemporarySpace(List.of(new Disk(directory)), new MemoryPool(1 << 30));
-    space.protectCatalog(() -> freeMegabytes * MEGABYTE - space.getUsedBytes());
+    Disk disk = new Disk(directory);
+    TemporarySpace space = new TemporarySpace(List.of(disk), new MemoryPool(1 << 30));
 
     assertThatThrownBy(
             () -> {
               for (long count = 0; count < freeMegabytes * MEGABYTE / blockBytes; count++) {
+                disk.setMaxFreeBytes(freeMegabytes * MEGABYTE - space.getUsedBytes());
                 space.reserveBytes(blockBytes);
               }
             })

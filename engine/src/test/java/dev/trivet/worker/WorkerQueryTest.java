@@ -20,7 +20,7 @@ class WorkerQueryTest {
     for (int attemptCount = 1; attemptCount <= 50; attemptCount++) {
       WorkerQuery query = new WorkerQuery("coordinator-0", space, pool);
       for (long attemptId = 1; attemptId <= attemptCount; attemptId++) {
-        query.openOutput(attemptId, 0, 1, false).append(new byte[100], new IoAccount(attemptId));
+        query.openOutput(attemptId, 0, 1).append(new byte[100], new IoAccount(attemptId));
       }
       assertThat(pool.getUsedBytes()).isPositive();
       assertThat(query.end()).isCompleted();

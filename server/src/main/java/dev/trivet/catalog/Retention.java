@@ -80,13 +80,20 @@ public record Retention(
     return histories.values().stream().flatMap(TableHistory::streamStoredLoads);
   }
 
-  /** Returns whether a merge may leave {@code source} retained, for rows that it omits. */
-  public boolean retainsAfterMerge(StoredLoad source) {
-    return source.deletions().loadIds().stream()
-        .anyMatch(
-            loadId ->
-                histories.values().stream()
-                    .anyMatch(history -> history.commitRanges().containsKey(loadId)));
+  /** Returns the size of one copy of the retained files. */
+  public long sumRetainedBytes() {
+    return streamStoredLoads().mapToLong(StoredLoad::storedBytes).sum();
+  }
+
+  /** Returns the text that an error for a lack of space ends with. */
+  public String describeRelease() {
+    return histories.values().stream()
+            .allMatch(history -> history.streamRemovalMicros().findAny().isEmpty())
+        ? "no removed rows are retained for undo"
+        : ("%d bytes of removed rows are retained for undo on the workers (see system.retention),"
+                + " which a superuser can release with"
+                + " CALL trivet.release_retained_data(time [, 'table', ...])")
+            .formatted(sumRetainedBytes());
   }
 
   /** Returns the dropped tables, the last one first. */
@@ -106,22 +113,6 @@ public record Retention(
     return histories.values().stream()
         .flatMapToLong(history -> history.findOldestMicros().stream())
         .min();
-  }
-
-  /**
-   * Returns, for each table with over {@code maxCount} commits, the release that leaves 7/8 of
-   * that.
-   */
-  public Map<Long, Long> findExcessCommits(int maxCount) {
-    Map<Long, Long> microsByTable = new HashMap<>();
-    histories.forEach(
-        (tableId, history) -> {
-          int count = history.commits().getEntryCount();
-          if (count > maxCount) {
-            microsByTable.put(tableId, history.commits().getMicros(count - maxCount * 7 / 8));
-          }
-        });
-    return microsByTable;
   }
 
   /** Returns this with {@code mapper}, which keeps ids and rows, applied to every load. */

@@ -89,6 +89,11 @@ public record TableHistory(
       withdrawnLabelIds = Objects.requireNonNullElse(withdrawnLabelIds, List.of());
     }
 
+    /** Returns the current name of the table's schema, or the last one if that is dropped too. */
+    public String getSchemaName(Database database) {
+      return database.findSchema(table.getSchemaId()).map(Schema::name).orElse(schemaName);
+    }
+
     DroppedTable withTable(Table newTable) {
       return new DroppedTable(newTable, schemaName, dropMicros, dropIndex, withdrawnLabelIds);
     }

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.MultisetHash;
 import dev.trivet.coordinator.query.ResultLoad;
 import dev.trivet.coordinator.transaction.Load;
+import dev.trivet.coordinator.transaction.TemporaryTableLimit;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Futures;
@@ -28,7 +29,7 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   private static final int SPARE_BYTES_PER_BUFFER_BYTE = 24;
 
   private final String label;
-  private final boolean isTemporaryTable;
+  private final @Nullable TemporaryTableLimit temporaryTableLimit;
   private final Transaction transaction;
   private final Function<LoadTarget, LoadWriter> createWriter;
   private final Predicate<String> isStalled;
@@ -37,13 +38,15 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   private LoadWriter writer;
   private boolean hasCoordinatorRows;
   private boolean hasWorkerWrite;
+  private long lastCheckNanos = System.nanoTime();
   private MultisetHash.@Nullable Scheme hashScheme;
   private @Nullable LoadedRows workerRows;
   private @Nullable FutureTask<WriteSummary> earlySeal;
 
   public OpenLoad(SessionState session, String label, Load load, boolean isTemporaryTable) {
     this.label = label;
-    this.isTemporaryTable = isTemporaryTable;
+    temporaryTableLimit =
+        isTemporaryTable ? session.getServices().transactions().getTemporaryTableLimit() : null;
     this.load = load;
     long bufferBytes =
         Math.clamp(
@@ -79,8 +82,11 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
   }
 
   @Override
-  public boolean isTemporaryTable() {
-    return isTemporaryTable;
+  public void checkLimit() {
+    if (temporaryTableLimit != null) {
+      temporaryTableLimit.checkLoad(load);
+      lastCheckNanos = System.nanoTime();
+    }
   }
 
   /** Sets how the workers hash the rows of the current statement. */
@@ -112,6 +118,9 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
     hasCoordinatorRows = true;
     memory.resize(Math.max(memory.getBytes(), writer.getPeakBytes(batch)));
     writer.accept(batch);
+    if (System.nanoTime() - lastCheckNanos > CHECK_INTERVAL.toNanos()) {
+      checkLimit();
+    }
   }
 
   /**
@@ -132,6 +141,7 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
     } else {
       load.stageRows(Futures.await(earlySeal));
     }
+    checkLimit();
   }
 
   void abortLoad() {

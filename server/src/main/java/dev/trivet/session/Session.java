@@ -334,6 +334,11 @@ public final class Session implements AutoCloseable {
         .orElse(error);
   }
 
+  private TrivetException explainFullDisk(TrivetException error) {
+    String advice = state.getServices().catalog().getLocalState().retention().describeRelease();
+    return new TrivetException(SqlState.DISK_FULL, error.getMessage() + "; " + advice, error);
+  }
+
   private void runCancellable(Runnable action) {
     long startNanos = System.nanoTime();
     beganWithAccess = hasAccess();
@@ -348,7 +353,7 @@ public final class Session implements AutoCloseable {
         state.checkLocalAccess();
       }
       state.labelGuard().checkLabelUsers(error);
-      throw error;
+      throw error.getSqlState() == SqlState.DISK_FULL ? explainFullDisk(error) : error;
     } finally {
       usedTime = usedTime.plusNanos(System.nanoTime() - startNanos);
     }

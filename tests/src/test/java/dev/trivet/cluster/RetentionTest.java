@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.io.disk.Disk;
-import dev.trivet.node.NodeConfig;
 import dev.trivet.pgwire.SqlClient;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -20,9 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RetentionTest extends ModelFixture {
-  private static final String RANDOM_ROWS =
-      "SELECT i, md5(i::text) FROM generate_series(1, 20000) s(i)";
-
   private record Version(String clause, List<TableModel.Row> rows) {}
 
   @ParameterizedTest
@@ -89,34 +83,6 @@ class RetentionTest extends ModelFixture {
     executeSql("ALTER SYSTEM RESET trivet.retention");
     getClient()
         .assertError("SELECT * FROM t" + versions.getLast().clause, "72000", "no longer retained");
-  }
-
-  @Test
-  void loadsReleaseTheOldestTablesInsteadOfFillingTheDisk() throws SQLException {
-    // Only a worker's report starts a round in time.
-    NodeConfig.Timing quick = InProcessOptions.QUICK_START;
-    startCluster(
-        InProcessOptions.ofWorkers(2)
-            .withTiming(
-                new NodeConfig.Timing(
-                    quick.heartbeatInterval(),
-                    quick.failureTimeout(),
-                    Duration.ofSeconds(3),
-                    quick.replacementDelay(),
-                    quick.leaseTimeout())));
-    for (int index = 0; index < 12; index++) {
-      executeSql("CREATE TABLE t%d AS %s".formatted(index, RANDOM_ROWS));
-      executeSql("DROP TABLE t" + index);
-      if (index == 0) {
-        for (String nodeId : cluster.getWorkerIds()) {
-          Disk disk = cluster.getNode(nodeId).getDisks().getFirst();
-          disk.setCapacityBytes(disk.listFileSizes().sum() * 11 / 2);
-        }
-      }
-    }
-    getClient().assertError("UNDROP TABLE t6", "42P01", "no dropped table");
-    executeSql("UNDROP TABLE t11");
-    getClient().assertRows("SELECT count(*) FROM t11", "20000");
   }
 
   @Test

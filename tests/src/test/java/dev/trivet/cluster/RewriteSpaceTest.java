@@ -7,7 +7,6 @@ import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.io.Futures;
 import dev.trivet.io.disk.Disk;
-import dev.trivet.knownbugs.ExpectedFailure;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.table.StorageMessages.BeginRound;
 import dev.trivet.storage.table.StorageMessages.ConfirmLoad;
@@ -24,7 +23,8 @@ import org.junit.jupiter.api.Test;
 /** Bucket splits and rewrites of table {@code large} on nearly full disks keep retained rows. */
 class RewriteSpaceTest extends LoadFixture {
   private static final String WARNINGS =
-      "SELECT message FROM system.placement_warnings WHERE message LIKE '%large%until retained data expires%'";
+      "SELECT message FROM system.placement_warnings WHERE message LIKE '%large%waits%'";
+  private static final String RELEASE = "trivet.release_retained_data";
   private static final int LARGE_ROW_COUNT = 150_000;
   private static final String CREATE_TABLE =
       "CREATE TABLE %s AS SELECT i AS id, md5(i::text) AS note FROM generate_series(1, %d) s(i)";
@@ -51,15 +51,18 @@ class RewriteSpaceTest extends LoadFixture {
 
   @Test
   void splitWaitsForRetainedRowsAndNamesTheCause() throws SQLException {
-    client.execute("DROP TABLE small");
-    limitSpace(0.25, 0.7);
+    limitSpace(0.25, 1.2);
+    client.execute("DROP TABLE filler");
 
     client.execute("CALL trivet.split_buckets()");
 
     waitUntilSplitWaitsOrEnds();
     assertThat(getState().retention().listDroppedTables()).hasSize(1);
-    assertThat(selectWarnings()).singleElement().asString().contains("bucket split", "worker-0");
-    client.execute("ALTER SYSTEM SET trivet.retention = 0");
+    assertThat(selectWarnings())
+        .singleElement()
+        .asString()
+        .contains("bucket split", "worker-0", RELEASE);
+    client.execute("CALL %s(now())".formatted(RELEASE));
     InProcessCluster.waitUntil("the split has ended", () -> !hasOriginalLoad());
     InProcessCluster.waitUntil("no warning remains", () -> selectWarnings().isEmpty());
     client.assertRows("SELECT count(DISTINCT note) FROM large", Integer.toString(LARGE_ROW_COUNT));
@@ -69,7 +72,7 @@ class RewriteSpaceTest extends LoadFixture {
   @Test
   void resizeReportsWhyASplitWaits() throws SQLException {
     client.execute("DROP TABLE small");
-    limitSpace(0.25, 0.7);
+    limitSpace(0.25, 1.2);
     client.execute("CALL trivet.split_buckets()");
 
     assertThatThrownBy(
@@ -82,11 +85,11 @@ class RewriteSpaceTest extends LoadFixture {
                           }
                         }))
         .isInstanceOf(CancellationException.class)
-        .hasMessageContainingAll("bucket split", "worker-0", "until retained data expires");
+        .hasMessageContainingAll("bucket split", "worker-0", RELEASE);
   }
 
   @Test
-  void dropDuringASplitAbortsTheSplit() throws SQLException {
+  void tableThatIsDroppedDuringASplitStaysRetained() throws SQLException {
     limitSpace(0.25, 0.7);
     CompletableFuture<Long> mergeId = new CompletableFuture<>();
     cluster
@@ -104,43 +107,53 @@ class RewriteSpaceTest extends LoadFixture {
 
     client.execute("DROP TABLE small");
 
-    InProcessCluster.waitUntil(
-        "the split is aborted, or the rows are released",
-        () ->
-            !isMergeOfLargeTable(mergeId.join())
-                || getState().retention().listDroppedTables().isEmpty());
+    waitForRounds();
     confirmationBarrier.complete(null);
-    waitUntilSplitWaitsOrEnds();
+    InProcessCluster.waitUntil("the split has ended", () -> !hasOriginalLoad());
     client.execute("UNDROP TABLE small");
     client.assertRows("SELECT count(*) FROM small", "1000");
-    InProcessCluster.waitUntil("the split has ended", () -> !hasOriginalLoad());
     client.assertRows("SELECT count(DISTINCT note) FROM large", Integer.toString(LARGE_ROW_COUNT));
   }
 
-  /** The rewrite would leave about 17% free, and its source would stay for the deleted rows. */
+  /** The rewrite leaves about 17% free, and its source stays for the deleted rows. */
   @Test
-  void splitWaitsIfItsSourceStaysRetained() throws SQLException {
+  void splitKeepsItsRetainedSource() throws SQLException {
     limitSpace(0.3, 0.45);
+    String time = client.selectRows("SELECT now()").getFirst();
     client.execute("DELETE FROM large WHERE id % 20 = 0");
 
     client.execute("CALL trivet.split_buckets()");
 
-    waitUntilSplitWaitsOrEnds();
-    assertThat(hasOriginalLoad()).isTrue();
-    assertThat(selectWarnings()).hasSize(1);
+    InProcessCluster.waitUntil("the split has ended", () -> !hasOriginalLoad());
+    waitForRounds();
+    client.assertRows(
+        "SELECT count(DISTINCT note) FROM large FOR SYSTEM_TIME AS OF '%s'".formatted(time),
+        Integer.toString(LARGE_ROW_COUNT));
   }
 
-  /** The rewrite fits at the DELETE, but waits for the retention, and no longer fits by then. */
+  /** Bug 3241. The rewrite fits at the DELETE, but no longer when the deleted rows expire. */
   @Test
-  void delayedRewriteFreesDeletedRows() throws SQLException {
+  void rewriteDoesNotWaitForTheRetention() throws SQLException {
     limitSpace(0.35, 1.1);
     client.execute("DELETE FROM large WHERE id % 5 < 2");
-    limitFreeBytes(largeLoad.storedBytes() / 2);
+    InProcessCluster.waitUntil("the load is rewritten", () -> !hasOriginalLoad());
+    limitFreeBytes(0);
 
     client.execute("ALTER SYSTEM SET trivet.retention = 0");
-    waitForRounds();
 
-    ExpectedFailure.assertBugShows(3241, "false", () -> assertThat(hasOriginalLoad()).isFalse());
+    InProcessCluster.waitUntil(
+        "the source is deleted",
+        () -> getDisk("worker-0").getFreeBytes() > largeLoad.storedBytes() * 9 / 10);
+  }
+
+  @Test
+  void rewriteThatDoesNotFitNamesTheCause() throws SQLException {
+    limitSpace(0.2, 2);
+
+    client.execute("DELETE FROM large WHERE id % 5 < 2");
+
+    InProcessCluster.waitUntil("the rewrite waits", () -> !selectWarnings().isEmpty());
+    assertThat(selectWarnings()).singleElement().asString().contains("the rewrite", "worker-0");
   }
 
   /**

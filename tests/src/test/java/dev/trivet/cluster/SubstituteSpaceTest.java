@@ -47,9 +47,32 @@ class SubstituteSpaceTest extends MountFixture {
   void liveRowsGetTwoCopiesAfterTheReplacementDelay() throws Exception {
     startWithAbsentDisk(Duration.ofMillis(1), 200_000, 20_000);
     waitUntilLiveLoadsHaveTwoCopies();
+    assertSubstitutesKeepRetainedRows();
+  }
+
+  @Test
+  void repairThatLacksSpaceNamesTheCauseAndResumesAfterARelease() throws Exception {
+    startWithAbsentDisk(Duration.ofMillis(1), 100_000, 200_000, 0.95);
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      String warnings =
+          "SELECT 1 FROM system.placement_warnings"
+              + " WHERE message LIKE 'the repair%are full%trivet.release_retained_data%'";
+      InProcessCluster.waitUntil("repair waits", () -> !client.selectRows(warnings).isEmpty());
+      assertSubstitutesKeepRetainedRows();
+
+      client.execute("CALL trivet.release_retained_data(now())");
+
+      waitUntilLiveLoadsHaveTwoCopies();
+    }
   }
 
   private void startWithAbsentDisk(Duration replacementDelay, int liveRowCount, int droppedRowCount)
+      throws Exception {
+    startWithAbsentDisk(replacementDelay, liveRowCount, droppedRowCount, USED_FRACTION);
+  }
+
+  private void startWithAbsentDisk(
+      Duration replacementDelay, int liveRowCount, int droppedRowCount, double usedFraction)
       throws Exception {
     Timing timing = InProcessOptions.QUICK_START;
     startWithMountedDisks(
@@ -73,7 +96,7 @@ class SubstituteSpaceTest extends MountFixture {
     for (String workerId : SUBSTITUTE_IDS) {
       List<Disk> disks = cluster.getNode(workerId).getDisks();
       long usedBytes = disks.stream().mapToLong(disk -> disk.listFileSizes().sum()).sum();
-      disks.forEach(disk -> disk.setCapacityBytes((long) (usedBytes / USED_FRACTION / 2)));
+      disks.forEach(disk -> disk.setCapacityBytes((long) (usedBytes / usedFraction / 2)));
     }
     cluster.getNode("worker-0").getDisks().getFirst().setFault(DiskFault.FULL);
     mountFileSystem(listMountPoints().getFirst(), PARENT);

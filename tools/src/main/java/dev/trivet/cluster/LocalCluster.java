@@ -2,7 +2,7 @@ package dev.trivet.cluster;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.coordinator.maintenance.Maintenance.GetSplitWarnings;
+import dev.trivet.coordinator.maintenance.Maintenance.GetSpaceWarnings;
 import dev.trivet.io.Futures;
 import dev.trivet.io.control.IoControl;
 import dev.trivet.io.message.Request;
@@ -197,7 +197,7 @@ public final class LocalCluster implements AutoCloseable {
     callRunningNodes(leaders, _ -> new NodeMessages.GetPlacementWarnings(), STATUS_TIMEOUT)
         .values()
         .forEach(reply -> warnings.addAll(reply.messages()));
-    callRunningNodes(leaders, _ -> new GetSplitWarnings(), STATUS_TIMEOUT)
+    callRunningNodes(leaders, _ -> new GetSpaceWarnings(), STATUS_TIMEOUT)
         .values()
         .forEach(reply -> warnings.addAll(reply.messages()));
     return new StatusReport(status.url(), status.nodes(), warnings);

@@ -19,7 +19,7 @@ public record ResizeClient(String url) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration REGISTRATION_TIMEOUT = Duration.ofMinutes(2);
   private static final String CAUSE_SEPARATOR = " waits: ";
-  private static final String SELECT_SPLIT_WARNINGS =
+  private static final String SELECT_SPACE_WARNINGS =
       "SELECT message FROM system.placement_warnings WHERE message LIKE '%"
           + CAUSE_SEPARATOR
           + "%'";
@@ -74,7 +74,7 @@ public record ResizeClient(String url) {
   public void awaitBalance(Consumer<String> onWarning) {
     Set<String> reportedSubjects = new HashSet<>();
     while (!isBalanced()) {
-      for (String warning : runStatement(SELECT_SPLIT_WARNINGS, List.of())) {
+      for (String warning : runStatement(SELECT_SPACE_WARNINGS, List.of())) {
         // The byte counts in the cause change with every round.
         if (reportedSubjects.add(warning.substring(0, warning.lastIndexOf(CAUSE_SEPARATOR)))) {
           onWarning.accept(warning);

@@ -162,6 +162,9 @@ final class LoadSession implements AutoCloseable {
    * terminated load as they do after a restart, and only the coordinator knows the reason.
    */
   TrivetException explainWriteError(TrivetException writeError) {
+    if (writeError.getSqlState() == SqlState.DISK_FULL) {
+      return explainFullDisk(writeError);
+    }
     if (writeError.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
       return writeError;
     }
@@ -174,6 +177,16 @@ final class LoadSession implements AutoCloseable {
               || reason.getSqlState() == SqlState.ADMIN_SHUTDOWN
           ? reason
           : writeError;
+    }
+  }
+
+  private TrivetException explainFullDisk(TrivetException writeError) {
+    try {
+      String advice = selectString("CALL trivet.describe_release(?)", tableName).orElseThrow();
+      return new TrivetException(
+          SqlState.DISK_FULL, writeError.getMessage() + "; " + advice, writeError);
+    } catch (SQLException _) {
+      return writeError;
     }
   }
 

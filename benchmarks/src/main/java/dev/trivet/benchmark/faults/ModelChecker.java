@@ -12,7 +12,6 @@ final class ModelChecker {
   /** Allows for the drift between the history's monotonic clock and the nodes' wall clock. */
   private static final Duration CLOCK_TOLERANCE = Duration.ofMillis(200);
 
-  private final List<Event.Fault> faults;
   private final Map<String, TableState> tables = new HashMap<>();
   private final List<Violation> violations = new ArrayList<>();
   private Duration retention = Duration.ZERO;
@@ -32,12 +31,10 @@ final class ModelChecker {
    */
   private record Version(TableModel model, Operation operation, long retainedNanos) {}
 
-  private ModelChecker(List<Event> events) {
-    faults = History.selectEvents(events, Event.Fault.class);
-  }
+  private ModelChecker() {}
 
   static List<Violation> checkRequests(List<Event> events) {
-    ModelChecker checker = new ModelChecker(events);
+    ModelChecker checker = new ModelChecker();
     for (Event event : events) {
       switch (event) {
         case Event.RetentionChange change -> checker.retention = Duration.ofMillis(change.millis());
@@ -97,14 +94,7 @@ final class ModelChecker {
   /** The age is an upper bound, so a slow request cannot make an expiry seem premature. */
   private void checkExpiry(Version version, Event.Call call) {
     Duration age = Duration.ofNanos(call.endNanos() - version.retainedNanos());
-    boolean hasFullDisk =
-        faults.stream()
-            .anyMatch(
-                fault ->
-                    fault.kind() == FaultKind.FULL_DISK
-                        && fault.startNanos() <= call.endNanos()
-                        && version.retainedNanos() <= fault.recoveredNanos());
-    if (age.plus(CLOCK_TOLERANCE).compareTo(retention) < 0 && !hasFullDisk) {
+    if (age.plus(CLOCK_TOLERANCE).compareTo(retention) < 0) {
       violations.add(
           new Violation(
               Promise.UNDO,

@@ -30,9 +30,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +73,7 @@ public final class Disk {
   private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
   private final InjectedFaults faults = new InjectedFaults();
   private final List<Runnable> rootChecks = new CopyOnWriteArrayList<>();
-  private volatile LongFunction<Runnable> spaceGuard = _ -> () -> {};
+  private volatile @Nullable SpaceReserve spaceReserve;
   private volatile Optional<DirectoryHandle> rootHandle = Optional.empty();
 
   /** Opens or creates an unthrottled disk. */
@@ -200,6 +200,15 @@ public final class Disk {
    * Like {@link #getFreeBytes}, for a decision that must distinguish a failure from a full disk.
    */
   public OptionalLong findFreeBytes() {
+    SpaceReserve reserve = spaceReserve;
+    long reservedBytes = reserve == null ? 0 : reserve.getReservedBytes();
+    long maxBytes = Math.min(faults.maxFreeBytes, getRemainingCapacity());
+    return findUsableBytes().stream()
+        .map(usableBytes -> Math.clamp(usableBytes - reservedBytes, 0, maxBytes))
+        .findAny();
+  }
+
+  private OptionalLong findUsableBytes() {
     File directory = root.toFile();
     long usableBytes = trackOperation(0, directory::getUsableSpace);
     if (usableBytes == 0) {
@@ -210,8 +219,7 @@ public final class Disk {
         return OptionalLong.empty();
       }
     }
-    return OptionalLong.of(
-        Math.min(usableBytes, Math.min(faults.maxFreeBytes, getRemainingCapacity())));
+    return OptionalLong.of(usableBytes);
   }
 
   /** Injects a small device: a write that takes the files' total beyond this fails. */
@@ -219,12 +227,15 @@ public final class Disk {
     faults.capacityBytes = capacityBytes;
   }
 
-  /**
-   * Sets a call that may delay each append in a subdirectory, and gets its byte count. Its result
-   * runs when that append has ended.
-   */
-  public void setSpaceGuard(LongFunction<Runnable> guard) {
-    spaceGuard = guard;
+  /** Makes the files in subdirectories leave a {@link SpaceReserve}, which counts as used. */
+  public void enableSpaceReserve() {
+    spaceReserve =
+        new SpaceReserve(trackOperation(0, root.toFile()::getTotalSpace), this::findUsableBytes);
+  }
+
+  /** Injects a call that precedes each append in a subdirectory, and may delay it. */
+  public void setAppendInterceptor(Runnable interceptor) {
+    faults.appendInterceptor = interceptor;
   }
 
   /** Injects a shortage of space: limits the result of {@link #getFreeBytes}, but not writes. */
@@ -421,14 +432,26 @@ public final class Disk {
     return unsyncedWrites;
   }
 
-  /** The small files in the root never wait, because the deletion of data files needs them. */
+  /** The small files in the root may use the reserve. */
   void reserveSpace(String name, int length, CompletableFuture<Void> append) {
-    Runnable release = name.contains("/") ? spaceGuard.apply(length) : () -> {};
+    boolean isInRoot = !name.contains("/");
+    if (!isInRoot) {
+      faults.appendInterceptor.run();
+    }
     if (length > getRemainingCapacity()) {
-      release.run();
       throw createInjectedSpaceError(name);
     }
-    var _ = append.whenComplete((_, _) -> release.run());
+    SpaceReserve reserve = spaceReserve;
+    if (isInRoot || reserve == null) {
+      return;
+    }
+    if (!reserve.tryBeginAppend(length)) {
+      throw new TrivetException(
+          SqlState.DISK_FULL,
+          "could not write %s: the file system has only its reserve of %d bytes left"
+              .formatted(resolve(name), reserve.getReservedBytes()));
+    }
+    var _ = append.whenComplete((_, _) -> reserve.endAppend(length));
   }
 
   private long getRemainingCapacity() {

@@ -12,6 +12,7 @@ final class InjectedFaults {
 
   volatile long maxFreeBytes = Long.MAX_VALUE;
   volatile long capacityBytes = Long.MAX_VALUE;
+  volatile Runnable appendInterceptor = () -> {};
 
   private volatile DiskFault fault = DiskFault.NONE;
   private volatile CompletableFuture<?> readStallEnd = CompletableFuture.completedFuture(null);

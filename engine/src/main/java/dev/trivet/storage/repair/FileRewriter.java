@@ -55,8 +55,6 @@ public final class FileRewriter {
   /** The free space that each pending rewrite waits for. */
   private final Map<StripedFile, Long> requiredBytesByFile = new LinkedHashMap<>();
 
-  private volatile long rewriteBytes;
-
   public FileRewriter(SectionStore store, SectionCopier copier, IoAccount account) {
     this.store = store;
     this.copier = copier;
@@ -68,11 +66,6 @@ public final class FileRewriter {
     if (!uncheckedLoadIds.contains(loadId)) {
       uncheckedLoadIds.add(loadId);
     }
-  }
-
-  /** Returns the size of the sections that are being rewritten, and so may be stored twice. */
-  public long getRewriteBytes() {
-    return rewriteBytes;
   }
 
   public void runUntilInterrupted() {
@@ -150,9 +143,7 @@ public final class FileRewriter {
             .filter(section -> section.file().fileId() == file.fileId())
             .toList();
     List<Integer> buckets = sections.stream().map(Section::bucket).sorted().toList();
-    rewriteBytes = sections.stream().mapToLong(Section::getFileBytes).sum();
     runForLoad(file.loadId(), () -> copier.rewriteSections(file.loadId(), buckets));
-    rewriteBytes = 0;
     if (store.listChangeableFiles(file.loadId()).containsKey(file)) {
       scheduleRetry(file.loadId());
     }

@@ -22,7 +22,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -52,7 +51,7 @@ public final class LoadCompactor {
 
   private final ScanResources scanResources;
   private final Set<Long> runningLoadIds = ConcurrentHashMap.newKeySet();
-  private final Map<Long, Long> maxStagedBytesByLoad = new ConcurrentHashMap<>();
+
   private final StagingArea staging;
   private final LoadSealer sealer;
   private final Sizing sizing;
@@ -81,14 +80,8 @@ public final class LoadCompactor {
     try {
       return writeLoad(request);
     } finally {
-      maxStagedBytesByLoad.remove(request.loadId());
       runningLoadIds.remove(request.loadId());
     }
-  }
-
-  /** Returns the most that running merges take for staged rows, their sort and unfinished files. */
-  public long getUnfinishedBytes() {
-    return 3 * maxStagedBytesByLoad.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private SealedSections writeLoad(CompactLoads request) {
@@ -261,7 +254,6 @@ public final class LoadCompactor {
           rows.getRowCount(),
           (summary, bytes) -> {
             stagedBytes += bytes.length;
-            maxStagedBytesByLoad.merge(request.loadId(), stagedBytes, Math::max);
             staging.addBatch(load, bucket, new StagedBatch(0, 0, summary, bytes));
           });
       rowCounts[bucket] += rows.getRowCount();

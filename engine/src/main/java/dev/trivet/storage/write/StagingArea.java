@@ -82,6 +82,13 @@ public final class StagingArea {
     return load == null ? Map.of() : load.getWrittenBuckets();
   }
 
+  /** Returns the size of a load's rows, in memory and on disk. */
+  public long sumStagedBytes(long loadId) {
+    return getWrittenBuckets(loadId).values().stream()
+        .mapToLong(bucket -> bucket.getSize().bytes())
+        .sum();
+  }
+
   /** Like {@link #openLoad}, also for a load that this worker has sealed. */
   synchronized StagedLoad reopenLoad(long loadId) {
     closedLoadIds.remove(loadId);

@@ -75,8 +75,8 @@ public final class CatalogSizeLimit {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           ("the catalog is full: it has %d bytes, this commit adds %d, and the limit is %d; restart"
                   + " the coordinators with a larger -Xmx in TRIVET_COORDINATOR_OPTIONS, or drop"
-                  + " objects and lower trivet.retention, which frees none of the %d bytes of load"
-                  + " labels")
+                  + " objects and release them with trivet.release_retained_data, which frees none"
+                  + " of the %d bytes of load labels")
               .formatted(sizeBytes, growthBytes, limitBytes, image.state().estimateLabelBytes()));
     }
     return growthBytes;

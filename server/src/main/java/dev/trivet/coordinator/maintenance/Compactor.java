@@ -110,9 +110,9 @@ final class Compactor {
     }
   }
 
-  /** Returns why the split of each table waits. Thread-safe. */
-  Stream<String> streamSplitWarnings() {
-    return waitsByTable.values().stream().filter(RewriteWait::isSplit).map(RewriteWait::message);
+  /** Returns why the split or rewrite of each table waits. Thread-safe. */
+  Stream<String> streamSpaceWarnings() {
+    return waitsByTable.values().stream().map(RewriteWait::message);
   }
 
   /**

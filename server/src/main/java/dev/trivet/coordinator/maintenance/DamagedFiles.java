@@ -1,7 +1,6 @@
 package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogState;
-import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.table.BucketSet;
 import dev.trivet.storage.table.ReplicaMap;
 import dev.trivet.storage.table.StorageMessages.DeleteSections;
@@ -20,6 +19,9 @@ import java.util.function.IntPredicate;
  * of a worker's disks can. One confirmed copy then suffices, where {@link SurplusCopies} needs two.
  */
 record DamagedFiles(CatalogState state, ClusterInventory inventory) {
+  /** Of the space for table data. A worker with more has room to repair its files in turn. */
+  private static final double MIN_FREE_FRACTION = 0.1;
+
   void deleteObstructingFiles(MaintenanceRound round) {
     List<String> nodeIds = inventory.getNodeIds().stream().filter(this::isObstructed).toList();
     if (nodeIds.isEmpty()) {
@@ -38,7 +40,7 @@ record DamagedFiles(CatalogState state, ClusterInventory inventory) {
     TableSpace space = Objects.requireNonNull(inventory.replies().get(nodeId)).space();
     return space.hasAllDisks()
         && space.damagedBytes() > space.freeBytes()
-        && space.computeShortageBytes(SpaceGuard.MIN_FREE_FRACTION) > 0;
+        && space.computeShortageBytes(MIN_FREE_FRACTION) > 0;
   }
 
   private void deleteCopies(

@@ -4,7 +4,6 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.Placement;
-import dev.trivet.catalog.SystemSetting;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.raft.RaftCatalog;
 import dev.trivet.columnar.SqlState;
@@ -24,7 +23,6 @@ import dev.trivet.node.Node;
 import dev.trivet.node.NodeMessages.PlacementWarnings;
 import dev.trivet.node.NodeState;
 import dev.trivet.node.PeriodicTask;
-import dev.trivet.node.SpaceGuard;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.StorageMessages.RecordHistory;
 import dev.trivet.storage.table.StoredLoad;
@@ -34,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +45,9 @@ public final class Maintenance implements AutoCloseable {
   /** Only a worker's inventory tells of a corrupt section, so rounds also run without a cause. */
   private static final int MAX_SKIPPED_ROUNDS = 10;
 
-  /** Asks the leader why bucket splits wait. Other coordinators reply with no message. */
-  @MessageId("maintenance.get_split_warnings")
-  public record GetSplitWarnings() implements Request<PlacementWarnings> {}
+  /** Asks the leader what waits for disk space. Other coordinators reply with no message. */
+  @MessageId("maintenance.get_space_warnings")
+  public record GetSpaceWarnings() implements Request<PlacementWarnings> {}
 
   /** A round that left nothing to do need not repeat until one of these changes. */
   private record Inputs(long catalogVersion, List<String> workerStates) {}
@@ -74,8 +71,7 @@ public final class Maintenance implements AutoCloseable {
   private volatile Set<Long> format1LoadIds = Set.of();
   private volatile MergeSpace mergeSpace = new MergeSpace(Map.of());
 
-  private final AtomicBoolean isSpaceLow = new AtomicBoolean();
-  private @Nullable Leadership leadership;
+  private volatile @Nullable Leadership leadership;
 
   /** Starts maintenance. A new catalog gets {@code workerCount} workers and the given user. */
   public Maintenance(
@@ -124,11 +120,10 @@ public final class Maintenance implements AutoCloseable {
       compactions.add(
           new PeriodicTask("compaction", Duration.ofDays(1), () -> compactTables(compactor)));
     }
-    node.getTransport().register(GetSplitWarnings.class, _ -> listSplitWarnings(compactors));
+    node.getTransport().register(GetSpaceWarnings.class, _ -> listSpaceWarnings(compactors));
     rounds =
         new PeriodicTask(
             "maintenance", node.getConfig().timing().maintenanceInterval(), this::runRound);
-    node.getTransport().register(SpaceGuard.ReportLowSpace.class, this::requestRelease);
     compactions.forEach(PeriodicTask::start);
     rounds.start();
   }
@@ -139,26 +134,16 @@ public final class Maintenance implements AutoCloseable {
     compactions.forEach(PeriodicTask::close);
   }
 
-  /** Starts a round if the worker stores a load that has ended and is in no table. */
-  private boolean requestRelease(SpaceGuard.ReportLowSpace report) {
-    CatalogState state = catalog.getLocalState();
-    Set<Long> liveIds = state.getLiveLoads().keySet();
-    boolean canRelease =
-        catalog.isLeader()
-            && SystemSetting.RETENTION.getValue(state) > 0
-            && report.loadIds().stream()
-                .anyMatch(id -> !liveIds.contains(id) && Collector.hasEnded(state, id));
-    if (canRelease) {
-      isSpaceLow.set(true);
-      rounds.trigger();
-    }
-    return canRelease;
-  }
-
-  private PlacementWarnings listSplitWarnings(List<Compactor> compactors) {
+  private PlacementWarnings listSpaceWarnings(List<Compactor> compactors) {
+    Leadership current = leadership;
     return new PlacementWarnings(
-        catalog.isLeader()
-            ? compactors.stream().flatMap(Compactor::streamSplitWarnings).sorted().toList()
+        current != null && catalog.isLeader()
+            ? Stream.concat(
+                    compactors.stream().flatMap(Compactor::streamSpaceWarnings),
+                    current.repairer.streamSpaceWarnings())
+                .sorted()
+                .map(cause -> cause + "; " + catalog.getLocalState().retention().describeRelease())
+                .toList()
             : List.of());
   }
 
@@ -290,9 +275,7 @@ public final class Maintenance implements AutoCloseable {
           new Inputs(
               catalog.getLocalState().version(),
               workers.stream().map(worker -> worker.incarnation() + " " + worker.state()).toList());
-      if (isSpaceLow.getAndSet(false)
-          || !inputs.equals(settledInputs)
-          || ++skippedRoundCount >= MAX_SKIPPED_ROUNDS) {
+      if (!inputs.equals(settledInputs) || ++skippedRoundCount >= MAX_SKIPPED_ROUNDS) {
         skippedRoundCount = 0;
         settledInputs = null;
         if (reconcileWorkers(workers)) {
@@ -353,9 +336,7 @@ public final class Maintenance implements AutoCloseable {
                 repairs.loadIds());
         new DamagedFiles(snapshot.getState(), inventory.excludeSections(protectedIds))
             .deleteObstructingFiles(round);
-        if (new HistoryReleaser(catalog)
-            .releaseHistory(
-                snapshot.getState(), activity.leases(), inventory, membership.getWorkers())) {
+        if (new HistoryReleaser(catalog).releaseExpiredHistory(snapshot.getState())) {
           rounds.trigger();
         }
         FileChecks.requestChecks(

@@ -24,10 +24,6 @@ final class MoveSpace {
   /** The part of its capacity that stays free on a worker whose buckets do not fit. */
   private static final double RESERVED_FRACTION = 0.2;
 
-  /** Leaves room for small loads above the fraction at which retained data is released. */
-  static final double MIN_FREE_FRACTION_WITHOUT_RELEASE =
-      1.2 * ReleasePlan.MIN_FREE_FRACTION_WITH_SUBSTITUTES;
-
   private record SectionId(long loadId, int bucket) {}
 
   private final Map<SectionId, Set<String>> copyTargetsBySection = new HashMap<>();
@@ -38,9 +34,6 @@ final class MoveSpace {
   private final Map<String, Long> availableBytesByNode = new HashMap<>();
   private final Map<String, Long> maxBytesByNode = new HashMap<>();
   private final Map<String, Long> repairBytesByNode = new HashMap<>();
-
-  /** What substitute copies can take without a release. It omits the workers that cause none. */
-  private final Map<String, Long> bytesUntilReleaseByNode = new HashMap<>();
 
   /** Reserves the space of the {@code startedCopies} of earlier rounds. */
   MoveSpace(CatalogSnapshot snapshot, ClusterInventory inventory, List<Copy> startedCopies) {
@@ -63,8 +56,6 @@ final class MoveSpace {
         }
       }
     }
-    boolean hasRetainedLoads =
-        snapshot.getState().retention().streamStoredLoads().findAny().isPresent();
     inventory
         .replies()
         .forEach(
@@ -72,11 +63,6 @@ final class MoveSpace {
               long maxBytes = (long) (MergeSpace.REQUIRED_FRACTION * reply.freeBytes());
               maxBytesByNode.put(nodeId, maxBytes);
               availableBytesByNode.put(nodeId, computeAvailableBytes(nodeId, reply, maxBytes));
-              if (hasRetainedLoads && reply.space().hasAllDisks()) {
-                bytesUntilReleaseByNode.put(
-                    nodeId,
-                    (long) -reply.space().computeShortageBytes(MIN_FREE_FRACTION_WITHOUT_RELEASE));
-              }
             });
     startedCopies.forEach(copy -> reserveStartedCopy(copy, inventory));
   }
@@ -106,9 +92,7 @@ final class MoveSpace {
   long getSpareBytes(String nodeId) {
     long maxBytes = maxBytesByNode.getOrDefault(nodeId, 0L);
     long incomingBytes = incomingBytesByNode.getOrDefault(nodeId, 0L);
-    return Math.min(
-        maxBytes - (long) (MergeSpace.REQUIRED_FRACTION * incomingBytes),
-        bytesUntilReleaseByNode.getOrDefault(nodeId, Long.MAX_VALUE) - incomingBytes);
+    return maxBytes - (long) (MergeSpace.REQUIRED_FRACTION * incomingBytes);
   }
 
   /** Returns the part of {@link #getSpareBytes} that loads and spills need. */
@@ -118,15 +102,9 @@ final class MoveSpace {
     return (long) (MergeSpace.REQUIRED_FRACTION * RESERVED_FRACTION * capacityBytes);
   }
 
-  /** Returns whether a substitute copy of {@code bytes} may cause a release of retained data. */
-  boolean mayCauseRelease(List<String> nodeIds, long bytes) {
-    return nodeIds.stream().anyMatch(id -> bytesUntilReleaseByNode.getOrDefault(id, bytes) < bytes);
-  }
-
   void reserveSpace(List<String> nodeIds, long bytes) {
     for (String nodeId : nodeIds) {
       availableBytesByNode.merge(nodeId, -bytes, Long::sum);
-      bytesUntilReleaseByNode.computeIfPresent(nodeId, (_, remaining) -> remaining - bytes);
     }
   }
 

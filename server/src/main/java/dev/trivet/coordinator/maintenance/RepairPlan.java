@@ -91,16 +91,13 @@ final class RepairPlan {
    * before those for which it is a substitute. Moves for balance wait while any repair has a source
    * and a target, because they would take its space and its bandwidth.
    *
-   * <p>A substitute for a running worker displaces no retained data, because a mount or the
-   * worker's own repair may make its copy needless. Only the copy of a live load does, once the
-   * worker is among {@code overdueIds}. So the copies of retained loads come last.
+   * <p>Among the copies on substitutes, those of live loads precede those of retained loads.
    */
   static Map<Long, RepairPlan> planLoads(
       CatalogSnapshot snapshot,
       ClusterInventory inventory,
       Set<String> unwritableIds,
       Set<String> degradedIds,
-      Set<String> overdueIds,
       MoveThrottle throttle,
       MoveSpace space) {
     Set<String> avoidedIds = new HashSet<>(unwritableIds);
@@ -122,15 +119,9 @@ final class RepairPlan {
               temporaryMoves));
     }
     Set<Long> liveIds = snapshot.getState().getLiveLoads().keySet();
-    Map<Boolean, List<RepairPlan>> plansByIsLive =
-        plans.values().stream()
-            .collect(Collectors.partitioningBy(plan -> liveIds.contains(plan.load.loadId())));
-    List<RepairPlan> livePlans = plansByIsLive.getOrDefault(true, List.of());
-    livePlans.forEach(plan -> plan.planSubstitutions(overdueIds, /* isHeld= */ false));
-    boolean hasLiveRepairs = livePlans.stream().anyMatch(plan -> plan.hasRepairs);
-    plansByIsLive
-        .getOrDefault(false, List.of())
-        .forEach(plan -> plan.planSubstitutions(Set.of(), hasLiveRepairs));
+    plans.values().stream()
+        .sorted(Comparator.comparing(plan -> !liveIds.contains(plan.load.loadId())))
+        .forEachOrdered(plan -> plan.substituteRepairs.forEach(plan::planRepair));
     boolean holdsMoves = plans.values().stream().anyMatch(plan -> plan.hasRepairs);
     for (RepairPlan plan : plans.values()) {
       plan.balancingMoves.forEach(move -> plan.planMove(move, holdsMoves));
@@ -285,26 +276,6 @@ final class RepairPlan {
       moveTargetIds.addAll(findLackingNodes(move.bucket, move.holders));
       if (move.chosen.size() >= placement.getReplicaCount() && (targets.isEmpty() || !isHeld)) {
         planCopies(move.bucket, move.holders, move.chosen);
-      }
-    }
-  }
-
-  /**
-   * Omits the copies that replace a running worker outside {@code overdueIds}, if {@code isHeld} or
-   * if they may cause a release.
-   */
-  private void planSubstitutions(Set<String> overdueIds, boolean isHeld) {
-    for (SectionRepair repair : substituteRepairs) {
-      boolean isAwaited =
-          currentReplicas.get(repair.bucket).stream()
-              .filter(inventory.getNodeIds()::contains)
-              .anyMatch(nodeId -> !overdueIds.contains(nodeId) && !repair.holders.contains(nodeId));
-      if (!isAwaited
-          || !(isHeld
-              || space.mayCauseRelease(
-                  listTargets(repair.holders, repair.chosen),
-                  space.getSectionBytes(load.loadId(), repair.bucket)))) {
-        planRepair(repair);
       }
     }
   }

@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,8 +74,10 @@ final class Repairer {
   private final MoveThrottle throttle;
   private final CopyScheduler scheduler;
   private final Map<String, Long> absentSinceNanos = new HashMap<>();
-  private final Map<String, Long> laggingSinceNanos = new HashMap<>();
   private final Map<String, Long> unwritableSinceNanos = new ConcurrentHashMap<>();
+
+  /** The workers whose last copy found their disks full, while any worker lacks a section. */
+  private final Set<String> fullNodeIds = ConcurrentHashMap.newKeySet();
 
   /** The workers that are degraded, or still get back the sections that went to substitutes. */
   private final Set<String> bypassedIds = new HashSet<>();
@@ -89,6 +92,12 @@ final class Repairer {
     throttle =
         new MoveThrottle(clock, timing.maintenanceInterval().multipliedBy(MOVE_WINDOW_ROUNDS));
     scheduler = new CopyScheduler(clock, timing.failureTimeout());
+  }
+
+  /** Returns a message for each worker that lacks the space for its copies. Thread-safe. */
+  Stream<String> streamSpaceWarnings() {
+    return fullNodeIds.stream()
+        .map("the repair of missing copies waits: the disks of worker %s are full"::formatted);
   }
 
   /** Must precede the inventory that {@link #planRepairs} gets. */
@@ -185,20 +194,9 @@ final class Repairer {
             .filter(WorkerStatus::isDegraded)
             .map(WorkerStatus::getNodeId)
             .collect(Collectors.toSet());
-    Set<String> overdueIds =
-        laggingSinceNanos.entrySet().stream()
-            .filter(lag -> hasElapsed(lag.getValue(), timing.replacementDelay()))
-            .map(Map.Entry::getKey)
-            .collect(Collectors.toSet());
     Map<Long, RepairPlan> plans =
         RepairPlan.planLoads(
-            snapshot,
-            inventory,
-            unwritableSinceNanos.keySet(),
-            degradedIds,
-            overdueIds,
-            throttle,
-            space);
+            snapshot, inventory, unwritableSinceNanos.keySet(), degradedIds, throttle, space);
     bypassedIds.removeIf(
         nodeId ->
             !inventory.getNodeIds().contains(nodeId)
@@ -235,8 +233,7 @@ final class Repairer {
     loadIds.addAll(pinned.unreplacedWorkers().keySet());
     pinned.unreplacedWorkers().values().forEach(laggingIds::addAll);
     laggingIds.addAll(pinned.findUnverifiedWorkers(snapshot.getPlacement(), workers));
-    laggingSinceNanos.keySet().retainAll(laggingIds);
-    laggingIds.forEach(nodeId -> laggingSinceNanos.putIfAbsent(nodeId, clock.getNanoTime()));
+    fullNodeIds.removeIf(id -> laggingIds.isEmpty() || !inventory.getNodeIds().contains(id));
     reportProgress(round, workers, inventory, laggingIds);
     return new PlannedRepairs(snapshot.getPlacement().epoch(), repairs, loadIds);
   }
@@ -346,6 +343,11 @@ final class Repairer {
     requests.forEach(
         (nodeId, request) -> {
           TrivetException error = errors.get(nodeId);
+          if (error != null && error.getSqlState() == SqlState.DISK_FULL) {
+            fullNodeIds.add(nodeId);
+          } else {
+            fullNodeIds.remove(nodeId);
+          }
           if (error != null) {
             LOG.warn(
                 "could not copy load {} to {}: {}", request.loadId(), nodeId, error.getMessage());

@@ -226,6 +226,10 @@ final class AttemptRunner {
                         : attribute(nodeId, error);
                   }));
     }
+    List<CompletableFuture<?>> end = List.of(Futures.combineAll(calls));
+    while (!Futures.awaitQuietly(end, ResultLoad.CHECK_INTERVAL)) {
+      load.checkLimit();
+    }
     List<LoadedRows> parts = Futures.awaitAll(calls);
     checkWriterConnections(output.nodeIds(), parts);
     return parts.stream().reduce(LoadedRows::merge).orElseThrow();

@@ -17,7 +17,6 @@ import dev.trivet.optimizer.estimate.ProgressExtrapolator;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.PlanNode.Scan;
-import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.TaskLayout;
@@ -276,7 +275,6 @@ final class PlanExecution {
         beginCheckpoints(fragment, resources.workers()),
         isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
-        isLast && isResultLoadInput(),
         isLast
             && request.target() == null
             && ResultFetcher.favorsCompression(
@@ -285,17 +283,6 @@ final class PlanExecution {
         priority,
         compressesExchanges(resources),
         options);
-  }
-
-  /**
-   * Returns whether the stored result may cause a release of retained data, which requires that a
-   * permanent table gets all of its rows.
-   */
-  private boolean isResultLoadInput() {
-    return request.target() instanceof ResultLoad load
-        && !load.isTemporaryTable()
-        && optimized.plan().offset() == 0
-        && optimized.plan().limit() == Sort.NO_LIMIT;
   }
 
   private boolean isLast(Fragment fragment) {

@@ -75,7 +75,6 @@ public final class QueryRunner {
     this.diagnoser = diagnoser;
     space = new TemporarySpace(List.of(disk), memoryPool);
     space.enableBackgroundFileOperations();
-    space.protectCatalog(disk.getRoot().toFile()::getUsableSpace);
     this.admission = admission;
 
     transport.registerOnEventLoop(

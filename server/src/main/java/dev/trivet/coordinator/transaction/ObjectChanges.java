@@ -13,6 +13,8 @@ import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Stages a transaction's changes of views, roles and object properties, with their preconditions.
@@ -66,6 +68,16 @@ public final class ObjectChanges {
   /** See {@link Change.WithdrawLabel}. */
   public void withdrawLabel(Table droppedTable, long labelId) {
     transaction.stageChange(new Change.WithdrawLabel(droppedTable.id(), labelId));
+  }
+
+  /**
+   * Releases the history up to {@code untilMicros} of {@code tableIds}, or of all if it is empty.
+   */
+  public void releaseHistory(long untilMicros, Set<Long> tableIds) {
+    transaction.stageChange(
+        new Change.ReleaseHistory(
+            tableIds.isEmpty() ? untilMicros : 0,
+            tableIds.stream().collect(Collectors.toMap(id -> id, _ -> untilMicros))));
   }
 
   public void createView(View view, boolean replace) {

@@ -425,6 +425,12 @@ public final class Transaction implements AutoCloseable {
       if (!stagedChanges.isEmpty()) {
         rowChanges.forEach(RowChange::applyTranslation);
         boolean removesLoads = removesLoads();
+        if (removesLoads) {
+          RetentionLimit.checkRemoval(
+              catalog.getLocalState(),
+              this::getStagedState,
+              transactions.getMembership().getWorkers());
+        }
         long version = commitEntry();
         transactions.recordCommit(
             version,
@@ -506,6 +512,10 @@ public final class Transaction implements AutoCloseable {
         }
       }
     }
+  }
+
+  private CatalogState getStagedState() {
+    return catalog.getLocalState().applyChanges(getChanges(new Change.Require(List.of())));
   }
 
   private boolean removesLoads() {

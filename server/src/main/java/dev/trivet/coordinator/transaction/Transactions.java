@@ -61,6 +61,7 @@ public final class Transactions {
   private final Map<Long, Set<Long>> candidateLoadIds = new ConcurrentHashMap<>();
   private final Set<CatalogSnapshot> statementSnapshots = ConcurrentHashMap.newKeySet();
   private final TemporarySchemas temporarySchemas = new TemporarySchemas(this);
+  private final TemporaryTableLimit temporaryTableLimit = new TemporaryTableLimit(this);
   private final AtomicInteger registeringCount = new AtomicInteger();
 
   public Transactions(
@@ -265,6 +266,10 @@ public final class Transactions {
 
   public PastTables createPastTables() {
     return new PastTables(this, clock);
+  }
+
+  public TemporaryTableLimit getTemporaryTableLimit() {
+    return temporaryTableLimit;
   }
 
   public TemporarySchemas getTemporarySchemas() {

@@ -26,7 +26,7 @@ record RetentionTable(
             .filter(dropped -> access.hasPrivilege(dropped.table(), Privilege.OWN))
             .map(
                 dropped ->
-                    describeTable(dropped.table(), dropped.schemaName())
+                    describeTable(dropped.table(), dropped.getSchemaName(state.database()))
                         .setValue("drop_time", Retention.toInstant(dropped.dropMicros()))));
   }
 

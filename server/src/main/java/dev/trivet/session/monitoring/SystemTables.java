@@ -10,7 +10,7 @@ import dev.trivet.catalog.Table;
 import dev.trivet.catalog.User;
 import dev.trivet.catalog.View;
 import dev.trivet.columnar.DataType;
-import dev.trivet.coordinator.maintenance.Maintenance.GetSplitWarnings;
+import dev.trivet.coordinator.maintenance.Maintenance.GetSpaceWarnings;
 import dev.trivet.coordinator.maintenance.RetiringWorkers;
 import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.io.Futures;
@@ -209,14 +209,14 @@ public record SystemTables(StatementContext context) implements CatalogSource {
                 workers.stream().map(WorkerStatus::address).toList())
                 .stream(),
             RackWarnings.checkWorkers(services).stream(),
-            fetchSplitWarnings(services, List.copyOf(statuses.keySet())))
+            fetchSpaceWarnings(services, List.copyOf(statuses.keySet())))
         .flatMap(messages -> messages)
         .map(message -> new CatalogRow().setValue("message", message));
   }
 
-  private static Stream<String> fetchSplitWarnings(Services services, List<String> coordinatorIds) {
+  private static Stream<String> fetchSpaceWarnings(Services services, List<String> coordinatorIds) {
     Map<String, CompletableFuture<PlacementWarnings>> calls =
-        services.transport().callAll(coordinatorIds, new GetSplitWarnings());
+        services.transport().callAll(coordinatorIds, new GetSpaceWarnings());
     Futures.awaitQuietly(calls.values(), STATUS_TIMEOUT);
     return Futures.getResults(calls).values().stream().flatMap(reply -> reply.messages().stream());
   }

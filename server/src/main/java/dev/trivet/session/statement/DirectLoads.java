@@ -39,9 +39,10 @@ import org.jspecify.annotations.Nullable;
  * the load label is already committed. {@code trivet.finish_load(summary)} takes the writers'
  * {@link WriteSummary}. {@code trivet.record_checksum(checksum)} takes the {@link RowChecksum} of a
  * labeled load, also of a skipped one, for which {@code trivet.describe_table(table)} returns a
- * {@link LoadDescription}. {@code trivet.check_load(table)} fails if the load was canceled. All
- * records travel as Base64. Before the block, {@code trivet.check_clock(table)} fails if this
- * coordinator would refuse the commit for its clock.
+ * {@link LoadDescription}. {@code trivet.check_load(table)} fails if the load was canceled, and
+ * {@code trivet.describe_release(table)} returns the advice for a worker that is full. All records
+ * travel as Base64. Before the block, {@code trivet.check_clock(table)} fails if this coordinator
+ * would refuse the commit for its clock.
  */
 final class DirectLoads {
   private static final String BEGIN_LOAD = "trivet.begin_load";
@@ -50,6 +51,9 @@ final class DirectLoads {
   private static final String CHECK_LOAD = "trivet.check_load";
   private static final String CHECK_CLOCK = "trivet.check_clock";
   private static final String DESCRIBE_TABLE = "trivet.describe_table";
+  private static final String DESCRIBE_RELEASE = "trivet.describe_release";
+  private static final List<ResultColumn> ADVICE_COLUMNS =
+      List.of(ResultColumn.of("advice", DataType.TEXT));
   private static final List<ResultColumn> LAYOUT_COLUMNS =
       List.of(ResultColumn.of("layout", DataType.TEXT));
   private static final List<ResultColumn> TICKET_COLUMNS =
@@ -77,6 +81,7 @@ final class DirectLoads {
     return switch (call.procedure().toString()) {
       case BEGIN_LOAD -> TICKET_COLUMNS;
       case DESCRIBE_TABLE -> LAYOUT_COLUMNS;
+      case DESCRIBE_RELEASE -> ADVICE_COLUMNS;
       default -> null;
     };
   }
@@ -103,6 +108,19 @@ final class DirectLoads {
               List.of(
                   List.of(encodeRecord(describeInput(resolveTable(argument, context), context)))));
       case RECORD_CHECKSUM -> recordChecksum(argument.data(), transaction, context.getSession());
+      case DESCRIBE_RELEASE ->
+          Result.ofStrings(
+              "CALL",
+              ADVICE_COLUMNS,
+              List.of(
+                  List.of(
+                      context
+                          .getSession()
+                          .getServices()
+                          .catalog()
+                          .getLocalState()
+                          .retention()
+                          .describeRelease())));
       case CHECK_LOAD -> checkLoad(transaction);
       default -> finishLoad(argument.data(), transaction, context, record);
     };
@@ -123,7 +141,14 @@ final class DirectLoads {
 
   private static @Nullable Bytes bindArgument(Statement.Call call, StatementContext context) {
     String name = call.procedure().toString();
-    if (!List.of(BEGIN_LOAD, FINISH_LOAD, RECORD_CHECKSUM, CHECK_LOAD, CHECK_CLOCK, DESCRIBE_TABLE)
+    if (!List.of(
+                BEGIN_LOAD,
+                FINISH_LOAD,
+                RECORD_CHECKSUM,
+                CHECK_LOAD,
+                CHECK_CLOCK,
+                DESCRIBE_TABLE,
+                DESCRIBE_RELEASE)
             .contains(name)
         || call.arguments().size() != 1) {
       throw new TrivetException(
@@ -209,6 +234,9 @@ final class DirectLoads {
     WriteSummary summary = decodeRecord(encodedSummary, WriteSummary.class, "summary");
     checkStatistics(summary.statistics());
     load.finish(summary);
+    if (context.getAccess().isSessionObject(open.table())) {
+      context.getSession().getServices().transactions().getTemporaryTableLimit().checkLoad(load);
+    }
     record.setRowCount(summary.getRowCount());
     return Result.ofTag("CALL");
   }

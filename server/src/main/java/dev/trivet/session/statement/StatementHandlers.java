@@ -100,6 +100,9 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
     if (WithdrawLoadHandler.isCalledBy(call)) {
       return new WithdrawLoadHandler(call);
     }
+    if (ReleaseDataHandler.isCalledBy(call)) {
+      return new ReleaseDataHandler(call);
+    }
     if (BackupHandler.isCalledBy(call)) {
       return new BackupHandler(call);
     }

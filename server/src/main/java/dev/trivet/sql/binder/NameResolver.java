@@ -85,13 +85,7 @@ public record NameResolver(
     snapshot.checkNotBehind();
     return snapshot.getState().retention().listDroppedTables().stream()
         .filter(dropped -> dropped.table().name().equals(Identifiers.truncateName(name.name())))
-        .filter(
-            dropped ->
-                getDatabase()
-                    .findSchema(dropped.table().getSchemaId())
-                    .map(Schema::name)
-                    .orElse(dropped.schemaName())
-                    .equals(schema.name()))
+        .filter(dropped -> dropped.getSchemaName(getDatabase()).equals(schema.name()))
         .map(TableHistory.DroppedTable::table)
         .toList();
   }

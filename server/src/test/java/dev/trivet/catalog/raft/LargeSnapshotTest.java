@@ -42,11 +42,7 @@ class LargeSnapshotTest {
             disk, new LogDirectory(disk), new MemberStateFile(disk, List.of()), () -> {})) {
       assertThat(machine.getState()).isEqualTo(state);
       CompletableFuture<Void> mayWrite = new CompletableFuture<>();
-      disk.setSpaceGuard(
-          _ -> {
-            mayWrite.join();
-            return () -> {};
-          });
+      disk.setAppendInterceptor(mayWrite::join);
       try {
         machine.notifyTermIndexUpdated(1, 600);
         assertThat(machine.takeSnapshot()).isNegative();

@@ -46,12 +46,12 @@ class ModelCheckerTest {
   }
 
   @Test
-  void rowsMayExpireOnlyAfterTheRetentionOrOnAFullDisk() {
+  void rowsMayExpireOnlyAfterTheRetentionEvenOnAFullDisk() {
     Failure expired = new Failure("72000", "no longer retained");
     assertViolations(List.of(), createPastRead(12, List.of(), expired));
     assertViolations(List.of(Promise.UNDO), createPastRead(9, List.of(), expired));
     assertViolations(
-        List.of(),
+        List.of(Promise.UNDO),
         createPastRead(9, List.of(), expired),
         new Event.Fault(FaultKind.FULL_DISK, List.of("worker-0"), 0, 0, 0, 3 * NANOS_PER_SECOND));
 

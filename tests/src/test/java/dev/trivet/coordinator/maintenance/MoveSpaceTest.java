@@ -335,7 +335,6 @@ class MoveSpaceTest {
                 inventory,
                 Set.of(),
                 Set.of(),
-                Set.of(),
                 throttle,
                 new MoveSpace(snapshot, inventory, List.of()))
             .get(1L);
@@ -360,7 +359,6 @@ class MoveSpaceTest {
                 inventory,
                 Set.of(),
                 Set.of(),
-                Set.of(),
                 throttle,
                 new MoveSpace(snapshot, inventory, List.of()))
             .get(1L)
@@ -370,8 +368,7 @@ class MoveSpaceTest {
 
     MoveSpace space = new MoveSpace(snapshot, inventory, copies);
     RepairPlan plan =
-        RepairPlan.planLoads(snapshot, inventory, Set.of(), Set.of(), Set.of(), throttle, space)
-            .get(1L);
+        RepairPlan.planLoads(snapshot, inventory, Set.of(), Set.of(), throttle, space).get(1L);
     assertThat(plan.getCopies().listCopies()).isEmpty();
     assertThat(plan.isEmpty()).isFalse();
     assertThat(plan.canChangeMap()).isFalse();
@@ -547,7 +544,7 @@ class MoveSpaceTest {
     Set<Long> movingIds = new HashSet<>();
     laggingIds.clear();
     RepairPlan.planLoads(
-            snapshot, inventory, failedRoundsByNode.keySet(), Set.of(), Set.of(), throttle, space)
+            snapshot, inventory, failedRoundsByNode.keySet(), Set.of(), throttle, space)
         .forEach(
             (loadId, plan) -> {
               laggingIds.addAll(plan.getLaggingNodeIds(Set.of()));

@@ -125,11 +125,10 @@ class AuditDurabilityTest {
     Semaphore permits = new Semaphore(0);
     AtomicInteger writeCount = new AtomicInteger();
     Disk disk = new Disk(directory);
-    disk.setSpaceGuard(
-        _ -> {
+    disk.setAppendInterceptor(
+        () -> {
           writeCount.incrementAndGet();
           permits.acquireUninterruptibly();
-          return () -> {};
         });
     String comment = "COMMENT ON TABLE orders IS 'a';";
     try (HistoryJournal journal = new HistoryJournal(disk, timeout, nanoTime::get)) {
