@@ -4,6 +4,7 @@ import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Wait;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.io.network.Transport;
 import dev.trivet.plan.TaskLayout;
@@ -172,6 +173,22 @@ final class Attempt {
     Signal signal = new Signal(this::checkFailure);
     signals.add(signal);
     return signal;
+  }
+
+  /** Runs {@code action}, and attributes the waits that it ends to {@code worker}. */
+  void runForWorker(int worker, Runnable action) {
+    if (worker == localWorker) {
+      action.run();
+    } else {
+      Signal.runForPeer(workerIds.get(worker), action);
+    }
+  }
+
+  /** Returns the wait of a sender until {@code task} has room. */
+  Wait getCreditWait(int task) {
+    return isLocalTask(task)
+        ? Wait.LOCAL_THREAD
+        : Wait.CREDITS.withPeer(workerIds.get(taskWorkers[task]));
   }
 
   /** Returns the signal that {@link FragmentExchanges#finish} waits on. */

@@ -3,6 +3,7 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.RowLayout;
+import dev.trivet.io.Wait;
 import java.util.List;
 import java.util.Map;
 
@@ -21,9 +22,13 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
   private final Relay relay;
   private long deliveredCount;
 
+  /** The worker that made the latest message's last block, or this one if it had none. */
+  private int lastOrigin;
+
   BroadcastExchange(Attempt attempt, Messenger messenger, ExchangeSpec spec, long estimatedBytes) {
     this.attempt = attempt;
     exchangeId = spec.id();
+    lastOrigin = attempt.getLocalWorker();
     layout = new RowLayout(spec.fields());
     usesTree = estimatedBytes <= MAX_TREE_BYTES;
     int workerCount = attempt.getWorkerIds().size();
@@ -31,7 +36,7 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
         usesTree
             ? RelayGraph.createTree(workerCount, attempt.getLocalWorker())
             : RelayGraph.createAllGather(workerCount, attempt.getLocalWorker());
-    inbox = new Inbox(attempt.createSignal(), 1, () -> {});
+    inbox = new Inbox(attempt.createSignal(), Wait.INPUT, 1, () -> {});
     relay = new Relay(attempt, messenger, exchangeId, graph, WINDOW, this);
   }
 
@@ -80,22 +85,24 @@ final class BroadcastExchange implements Exchange, Relay.Distributor {
 
   @Override
   public void distributeBlocks(byte[] payload, List<RelayGraph.Edge> edges) {
+    lastOrigin = attempt.getLocalWorker();
     for (int offset = 0; offset < payload.length; offset += Blocks.getLength(payload, offset)) {
+      lastOrigin = Blocks.getAddress(payload, offset);
       for (RelayGraph.Edge edge : edges) {
-        if (usesTree || isBeforeOrigin(edge.worker(), Blocks.getAddress(payload, offset))) {
+        if (usesTree || isBeforeOrigin(edge.worker(), lastOrigin)) {
           relay.forwardBlocks(edge.worker(), payload, offset, Blocks.getLength(payload, offset));
         }
       }
     }
     if (payload.length > 0) {
       deliveredCount++;
-      relay.deliverBlocks(inbox, payload);
+      attempt.runForWorker(lastOrigin, () -> relay.deliverBlocks(inbox, payload));
     }
   }
 
   @Override
   public void endDistribution() {
-    inbox.addSourceCount(deliveredCount);
+    attempt.runForWorker(lastOrigin, () -> inbox.addSourceCount(deliveredCount));
   }
 
   /** In an all-gather, a block moves forward around the ring of workers, and never completes it. */

@@ -5,11 +5,13 @@ import java.util.function.Consumer;
 
 /**
  * Sums arrays of counts over all workers: each worker adds its children's counts to its own and
- * sends them up, and the root sends the totals down. An empty array stands for all zeros.
+ * sends them up, and the root sends the totals down. An empty array stands for all zeros. The
+ * messages also name the worker whose counts came last, for which all others waited.
  */
 final class CountReduction {
   private static final int FAN_OUT = 16;
 
+  private final Attempt attempt;
   private final Messenger messenger;
   private final Messenger.Stream stream;
   private final int worker;
@@ -25,6 +27,7 @@ final class CountReduction {
       Messenger.Stream stream,
       int localSourceCount,
       Consumer<int[]> onTotals) {
+    this.attempt = attempt;
     this.messenger = messenger;
     this.stream = stream;
     this.onTotals = onTotals;
@@ -34,8 +37,20 @@ final class CountReduction {
     missingCount = children.length + localSourceCount;
   }
 
-  /** Adds the counts of one local source or one child. */
+  /** Adds the counts of one local source. */
   void addCounts(int[] counts) {
+    addCounts(counts, worker);
+  }
+
+  void onCounts(Header header) {
+    if (header.source() < worker) {
+      publishTotals(header.values(), header.finalCount());
+    } else {
+      addCounts(header.values(), header.finalCount());
+    }
+  }
+
+  private void addCounts(int[] counts, int lastWorker) {
     synchronized (this) {
       sums = Arrays.copyOf(sums, Math.max(sums.length, counts.length));
       for (int target = 0; target < counts.length; target++) {
@@ -47,24 +62,16 @@ final class CountReduction {
     }
     int[] message = Arrays.stream(sums).allMatch(sum -> sum == 0) ? new int[0] : sums;
     if (worker == 0) {
-      publishTotals(message);
+      publishTotals(message, lastWorker);
     } else {
-      messenger.sendControl(tree.getParent(worker), Header.Kind.COUNTS, stream, message);
+      messenger.sendCounts(tree.getParent(worker), stream, lastWorker, message);
     }
   }
 
-  void onCounts(int sourceWorker, int[] counts) {
-    if (sourceWorker < worker) {
-      publishTotals(counts);
-    } else {
-      addCounts(counts);
-    }
-  }
-
-  private void publishTotals(int[] totals) {
+  private void publishTotals(int[] totals, int lastWorker) {
     for (int child : children) {
-      messenger.sendControl(child, Header.Kind.COUNTS, stream, totals);
+      messenger.sendCounts(child, stream, lastWorker, totals);
     }
-    onTotals.accept(totals);
+    attempt.runForWorker(lastWorker, () -> onTotals.accept(totals));
   }
 }

@@ -67,6 +67,7 @@ final class DirectRoute implements Channel {
     private void sendMessage(int target, byte[] block, int creditBatchSize) {
       int streamIndex = getStreamIndex(task, target);
       signal.await(
+          attempt.getCreditWait(target),
           () -> (admission = windows.admitBlock(streamIndex, block.length)) != Admission.BLOCKED);
       sentCounts[target]++;
       sentCounts[targetCount] =
@@ -92,12 +93,12 @@ final class DirectRoute implements Channel {
       granted = false;
       if (worker == attempt.getLocalWorker()) {
         reserve.requestBytes(block.length, this::onGrant);
-        grantSignal.await(() -> granted);
+        grantSignal.await(attempt.getCreditWait(stream.target()), () -> granted);
         addGrantedBlock(stream.target(), block);
       } else {
         messenger.sendControl(
             worker, Header.Kind.REQUEST, stream, new int[] {writer, block.length});
-        grantSignal.await(() -> granted);
+        grantSignal.await(attempt.getCreditWait(stream.target()), () -> granted);
         messenger.sendRows(worker, stream, 0, Header.GRANTED, block);
       }
     }
@@ -170,8 +171,7 @@ final class DirectRoute implements Channel {
   public void onMessage(Header header, byte[] payload) {
     switch (header.kind()) {
       case COUNTS ->
-          (header.target() == END_ROUND ? endReduction : drainReduction)
-              .onCounts(header.source(), header.values());
+          (header.target() == END_ROUND ? endReduction : drainReduction).onCounts(header);
       case REQUEST -> reserve.requestBytes(header.values()[1], () -> sendGrant(header));
       case GRANT -> outputs[header.values()[0]].onGrant();
       default -> onRows(header, payload);

@@ -7,6 +7,7 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Wait;
 import dev.trivet.plan.Routing;
 import java.util.HashMap;
 import java.util.List;
@@ -79,6 +80,7 @@ public final class FragmentExchanges implements AutoCloseable {
     attempt
         .getCompletionSignal()
         .await(
+            Wait.FINISHED,
             () ->
                 exchanges.values().stream().allMatch(Exchange::isComplete)
                     && requestExchanges.values().stream().allMatch(RequestExchange::isComplete)
@@ -100,16 +102,7 @@ public final class FragmentExchanges implements AutoCloseable {
 
   void onMessage(String sourceNodeId, byte[] encodedHeader, byte[] payload) {
     try {
-      Header header = Header.decode(encodedHeader);
-      int[] values = header.values();
-      if (header.hasCredits()) {
-        for (int i = 0; i < values.length; i += Messenger.CREDIT_LENGTH) {
-          getChannel(values[i]).onCredit(values[i + 1], values[i + 2], values[i + 3]);
-        }
-      }
-      if (header.kind() != Header.Kind.CREDITS) {
-        getChannel(header.channelId()).onMessage(header, payload);
-      }
+      Signal.runForPeer(sourceNodeId, () -> dispatchMessage(Header.decode(encodedHeader), payload));
     } catch (RuntimeException e) {
       attempt.fail(
           new TrivetException(
@@ -122,6 +115,18 @@ public final class FragmentExchanges implements AutoCloseable {
   void onDisconnect(String nodeId, TrivetException error) {
     if (!channels.isEmpty() && attempt.getWorkerIds().contains(nodeId)) {
       attempt.fail(error);
+    }
+  }
+
+  private void dispatchMessage(Header header, byte[] payload) {
+    int[] values = header.values();
+    if (header.hasCredits()) {
+      for (int i = 0; i < values.length; i += Messenger.CREDIT_LENGTH) {
+        getChannel(values[i]).onCredit(values[i + 1], values[i + 2], values[i + 3]);
+      }
+    }
+    if (header.kind() != Header.Kind.CREDITS) {
+      getChannel(header.channelId()).onMessage(header, payload);
     }
   }
 

@@ -7,7 +7,8 @@ import dev.trivet.io.network.BigEndian;
  *
  * @param source the sending task, or for a relay or counts the sending worker
  * @param target the receiving task, or for a relay the receiving worker, or for counts their round
- * @param finalCount on the last message of a relay's edge, the edge's message count; otherwise 0
+ * @param finalCount on the last message of a relay's edge, the edge's message count; for counts,
+ *     the worker that added its own last; otherwise 0
  * @param creditBatchSize how many of the stream's credits may wait for a message to ride on; or
  *     {@link #NO_CREDIT} or {@link #GRANTED}
  * @param values see {@link Kind}

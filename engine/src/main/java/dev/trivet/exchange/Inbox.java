@@ -1,5 +1,6 @@
 package dev.trivet.exchange;
 
+import dev.trivet.io.Wait;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ final class Inbox {
   private static final int MAX_UNANNOUNCED_BYTES = 32 << 10;
 
   private final Signal signal;
+  private final Wait wait;
   private final Runnable onEnd;
   private final Queue<Entry> entries = new ArrayDeque<>();
   private long addedCount;
@@ -21,9 +23,10 @@ final class Inbox {
   private volatile boolean discarding;
 
   /** Creates an inbox. {@code onEnd} runs at least once after its last payload is released. */
-  Inbox(Signal signal, int sourceCount, Runnable onEnd) {
+  Inbox(Signal signal, Wait wait, int sourceCount, Runnable onEnd) {
     openSourceCount = sourceCount;
     this.signal = signal;
+    this.wait = wait;
     this.onEnd = onEnd;
   }
 
@@ -73,7 +76,7 @@ final class Inbox {
   /** Returns the next payload, or null at the end. */
   byte @Nullable [] take() {
     while (true) {
-      signal.await(this::isReadable);
+      signal.await(wait, this::isReadable);
       Entry entry = releaseNextEntry();
       if (isReadable()) {
         signal.wakeFirst();

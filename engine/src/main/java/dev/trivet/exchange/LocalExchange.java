@@ -8,6 +8,7 @@ import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.RowLayout;
 import dev.trivet.columnar.RowPacker;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Wait;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -52,7 +53,8 @@ public final class LocalExchange {
     int targetCount = keyIndexes.length == 0 ? 1 : laneCount;
     blockBytes = Math.min(MAX_BLOCK_BYTES, SENDER_BUFFER_BYTES / targetCount);
     inboxes = new Inbox[targetCount];
-    Arrays.setAll(inboxes, _ -> new Inbox(new Signal(() -> {}), laneCount, () -> {}));
+    Arrays.setAll(
+        inboxes, _ -> new Inbox(new Signal(() -> {}), Wait.LOCAL_THREAD, laneCount, () -> {}));
     freeBlockCounts = new Semaphore[targetCount];
     maxQueuedBlockCount = 2 * SENDER_BUFFER_BYTES / blockBytes;
     Arrays.setAll(freeBlockCounts, _ -> new Semaphore(maxQueuedBlockCount));

@@ -48,6 +48,19 @@ final class Messenger {
     attempt.sendMessage(worker, header, Reply.NO_PAYLOAD);
   }
 
+  void sendCounts(int worker, Stream stream, int lastWorker, int[] counts) {
+    Header header =
+        new Header(
+            Header.Kind.COUNTS,
+            stream.channelId,
+            stream.source,
+            stream.target,
+            lastWorker,
+            Header.NO_CREDIT,
+            counts);
+    attempt.sendMessage(worker, header, Reply.NO_PAYLOAD);
+  }
+
   /** Returns the credit of a ROWS message of {@code bytes} from {@code worker}. */
   void returnCredit(int worker, Header released, int bytes) {
     if (released.creditBatchSize() != Header.NO_CREDIT

@@ -3,6 +3,7 @@ package dev.trivet.exchange;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.RowLayout;
+import dev.trivet.io.Wait;
 import dev.trivet.plan.Routing;
 import java.util.HashMap;
 import java.util.List;
@@ -193,7 +194,11 @@ final class PartitionedExchange implements Exchange {
       if (task < targetCount) {
         inboxes.put(
             task,
-            new Inbox(attempt.createSignal(), usesGrid ? 2 : 1, directRoute::checkCompletion));
+            new Inbox(
+                attempt.createSignal(),
+                Wait.INPUT,
+                usesGrid ? 2 : 1,
+                directRoute::checkCompletion));
       }
     }
     gridRelay = usesGrid ? new GridRoute(attempt, messenger, ~spec.id(), inboxes).getRelay() : null;

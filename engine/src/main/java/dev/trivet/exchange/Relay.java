@@ -2,6 +2,7 @@ package dev.trivet.exchange;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.io.Wait;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -53,7 +54,7 @@ final class Relay implements Channel {
       byteCount += block.length;
       if (byteCount >= messageBytes / 2) {
         submitBlocks();
-        signal.await(() -> isDrained(input));
+        signal.await(Wait.CREDITS, () -> isDrained(input));
       }
     }
 

@@ -3,6 +3,7 @@ package dev.trivet.exchange;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.io.Wait;
 import dev.trivet.plan.Routing;
 import java.util.Arrays;
 import java.util.List;
@@ -77,7 +78,7 @@ public final class RequestExchange {
    */
   public boolean voteOnStart(boolean canServe) {
     voteReduction.addCounts(new int[] {canServe ? 0 : 1});
-    signal.await(() -> refusalCounts != null);
+    signal.await(Wait.BUILD, () -> refusalCounts != null);
     return requireNonNull(refusalCounts).length == 0;
   }
 
@@ -90,7 +91,7 @@ public final class RequestExchange {
   public @Nullable Request takeRequest(int task) {
     RequestQueue queue = queues.get(attempt.getLocalIndex(task));
     while (true) {
-      queue.signal.await(() -> hasEnded || !queue.requests.isEmpty());
+      queue.signal.await(Wait.INPUT, () -> hasEnded || !queue.requests.isEmpty());
       Request request = queue.requests.poll();
       if (!queue.requests.isEmpty()) {
         queue.signal.wakeFirst();
@@ -134,8 +135,7 @@ public final class RequestExchange {
   /** A request and its reply have their identifier in {@link Header#finalCount}. */
   private void handleMessage(Header header, byte[] payload) {
     if (header.kind() == Header.Kind.COUNTS) {
-      (header.target() == VOTE_REDUCTION ? voteReduction : endReduction)
-          .onCounts(header.source(), header.values());
+      (header.target() == VOTE_REDUCTION ? voteReduction : endReduction).onCounts(header);
     } else if (header.channelId() == spec.id()) {
       deliverRequest(new Request(header.source(), header.finalCount(), header.target(), payload));
     } else {
@@ -232,7 +232,7 @@ public final class RequestExchange {
 
     /** Waits for the reply to any open request. */
     public Reply takeReply() {
-      replySignal.await(this::hasReply);
+      replySignal.await(Wait.REPLY, this::hasReply);
       return replies.remove();
     }
 

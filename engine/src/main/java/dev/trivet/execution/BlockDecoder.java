@@ -8,6 +8,7 @@ import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Wait;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -75,7 +76,10 @@ public final class BlockDecoder implements BatchReader {
       if (next == null) {
         return null;
       }
-      byte[] block = CompressedBlocks.decompressBlock(Futures.await(next));
+      Wait cause = Wait.findCause(next);
+      byte[] block =
+          CompressedBlocks.decompressBlock(
+              Futures.await(next, cause.equals(Wait.DISK) ? Wait.SPILL : cause));
       input = new ByteInput(block, 0);
       blockLength = block.length;
     }

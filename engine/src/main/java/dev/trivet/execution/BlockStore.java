@@ -6,6 +6,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Wait;
 import dev.trivet.storage.format.Checksums;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -99,13 +100,13 @@ public final class BlockStore implements AutoCloseable {
   public void append(byte[] block, IoAccount account) {
     addBlock(block, account);
     for (PendingWrite write; (write = pollExcessWrite()) != null; ) {
-      Futures.await(write.completion);
+      Futures.await(write.completion, Wait.SPILL);
     }
   }
 
   /** Waits until the disks have served every write. */
   public void flush() {
-    Futures.await(flushAsync());
+    Futures.await(flushAsync(), Wait.SPILL);
   }
 
   /**
@@ -128,7 +129,7 @@ public final class BlockStore implements AutoCloseable {
   public boolean tryEvictBlocks(long minBytes, IoAccount account) {
     Map<Integer, FileBlock> copies = new HashMap<>();
     try {
-      Futures.await(copyBlocksToFile(minBytes, account, copies));
+      Futures.await(copyBlocksToFile(minBytes, account, copies), Wait.SPILL);
     } catch (TrivetException _) {
       synchronized (this) {
         if (Thread.currentThread().isInterrupted()) {

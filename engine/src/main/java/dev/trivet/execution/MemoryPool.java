@@ -4,6 +4,7 @@ import dev.trivet.columnar.HeapGuard;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Clock;
+import dev.trivet.io.Wait;
 import dev.trivet.io.WorkMeter;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
@@ -156,7 +157,7 @@ public final class MemoryPool {
     try {
       boolean mayWait = true;
       while (!reservation.resizeWithin(bytes, maxBytes, maxBytes) && mayWait) {
-        Clock.getSystemClock().sleep(POLL_INTERVAL);
+        sleepUntilNextPoll();
         synchronized (root) {
           mayWait = root.grantedBytes > limitBytes * MIN_AWAITED_FRACTION;
         }
@@ -294,7 +295,7 @@ public final class MemoryPool {
                   .formatted(newBytes, root.getUsedBytes(), limitBytes));
         }
         if (!queryReclaimer.tryReclaimBytes(newBytes - bytes)) {
-          Clock.getSystemClock().sleep(POLL_INTERVAL);
+          sleepUntilNextPoll();
         }
       }
     }
@@ -403,6 +404,12 @@ public final class MemoryPool {
         bytes = newBytes;
         return 0;
       }
+    }
+  }
+
+  private static void sleepUntilNextPoll() {
+    try (WorkMeter.Activation _ = WorkMeter.suspendCurrent(Wait.MEMORY)) {
+      Clock.getSystemClock().sleep(POLL_INTERVAL);
     }
   }
 }

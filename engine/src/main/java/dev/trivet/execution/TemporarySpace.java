@@ -4,6 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.PlatformThreads;
+import dev.trivet.io.Wait;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.DiskFile;
 import java.time.Duration;
@@ -168,7 +169,7 @@ public final class TemporarySpace {
     CompletableFuture<File> creation =
         CompletableFuture.supplyAsync(() -> createFileBlocking(diskIndex), executors.creation);
     try {
-      return Futures.await(creation);
+      return Futures.await(creation, Wait.SPILL);
     } catch (TrivetException e) {
       var _ = creation.thenAccept(this::deleteFile);
       throw e;

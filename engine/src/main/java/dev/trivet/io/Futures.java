@@ -23,9 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class Futures {
   private Futures() {}
 
-  /** Waits for a result. Interruption throws QUERY_CANCELED and leaves the interrupt flag set. */
+  /**
+   * Waits for a result, with the cause of {@link Wait#findCause}. Interruption throws
+   * QUERY_CANCELED and leaves the interrupt flag set.
+   */
   public static <T> T await(Future<T> future) {
-    try (WorkMeter.Activation _ = WorkMeter.suspendCurrent()) {
+    return await(future, Wait.findCause(future));
+  }
+
+  /** Like {@link #await(Future)}, for a future that does not have {@code cause} itself. */
+  public static <T> T await(Future<T> future, Wait cause) {
+    try (WorkMeter.Activation _ = suspendUntilDone(future, cause)) {
       return future.get();
     } catch (InterruptedException e) {
       throw restoreInterrupt(e);
@@ -36,7 +44,7 @@ public final class Futures {
 
   /** Like {@link #await(Future)}; after {@code timeout}, cancels and throws CONNECTION_FAILURE. */
   public static <T> T await(Future<T> future, Duration timeout) {
-    try {
+    try (WorkMeter.Activation _ = suspendUntilDone(future, Wait.findCause(future))) {
       return future.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       throw restoreInterrupt(e);
@@ -61,7 +69,7 @@ public final class Futures {
 
   /** Returns all results in order, or throws as soon as any future fails. */
   public static <T> List<T> awaitAll(Collection<CompletableFuture<T>> futures) {
-    await(combineAll(futures));
+    await(combineAll(futures), findPendingCause(futures));
     List<T> results = new ArrayList<>();
     futures.forEach(future -> results.add(future.join()));
     return results;
@@ -73,7 +81,8 @@ public final class Futures {
     return await(
         CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
             .handle((_, _) -> true)
-            .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS));
+            .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS),
+        findPendingCause(futures));
   }
 
   /** Returns the results of those {@code futures} that have succeeded so far. */
@@ -105,7 +114,7 @@ public final class Futures {
 
   /** Waits for permits. Interruption throws QUERY_CANCELED and leaves the interrupt flag set. */
   public static void acquirePermits(Semaphore semaphore, int permitCount) {
-    try (WorkMeter.Activation _ = WorkMeter.suspendCurrent()) {
+    try (WorkMeter.Activation _ = WorkMeter.suspendCurrent(Wait.LOCAL_THREAD)) {
       semaphore.acquire(permitCount);
     } catch (InterruptedException e) {
       throw restoreInterrupt(e);
@@ -129,6 +138,25 @@ public final class Futures {
     if (error != null) {
       future.completeExceptionally(error);
     }
+  }
+
+  private static WorkMeter.Activation suspendUntilDone(Future<?> future, Wait cause) {
+    if (future.isDone()) {
+      return () -> {};
+    }
+    WorkMeter.Suspension suspension = WorkMeter.suspendCurrent(cause);
+    if (suspension.hasLedger() && future instanceof CompletableFuture<?> completable) {
+      var _ = completable.whenComplete((_, _) -> suspension.markRunnable(null));
+    }
+    return suspension;
+  }
+
+  private static Wait findPendingCause(Collection<? extends Future<?>> futures) {
+    return futures.stream()
+        .filter(future -> !future.isDone())
+        .findFirst()
+        .map(Wait::findCause)
+        .orElse(Wait.LOCAL_THREAD);
   }
 
   private static TrivetException translateFailure(Exception error) {

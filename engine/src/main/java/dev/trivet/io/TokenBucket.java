@@ -44,6 +44,7 @@ public final class TokenBucket {
   private final Direction direction;
   private volatile Clock clock;
   private final RequestQueue<Entry> queue = new RequestQueue<>();
+  private final Stopwatch saturation = new Stopwatch();
   private long bytesPerSecond;
   private boolean enabled = true;
   private boolean isClosed;
@@ -79,6 +80,11 @@ public final class TokenBucket {
     return usage;
   }
 
+  /** Returns the total time for which a request has waited, which begins after a burst. */
+  public synchronized long getSaturatedNanos() {
+    return saturation.getElapsedNanos(clock.getNanoTime());
+  }
+
   /** Moves the timers to {@code newClock}, which must tell the same time. */
   public synchronized void setClock(Clock newClock) {
     clock = newClock;
@@ -99,6 +105,7 @@ public final class TokenBucket {
       Entry started = startService(entry);
       if (busyUntilNanos > entry.arrivalNanos || isStalled()) {
         inService = started;
+        saturation.setRunning(true, entry.arrivalNanos);
         scheduleTimer(entry.arrivalNanos);
         return;
       }
@@ -158,6 +165,7 @@ public final class TokenBucket {
         completed.add(inService);
         inService = startNextRequest();
       }
+      saturation.setRunning(inService != null, nowNanos);
       if (inService != null) {
         scheduleTimer(nowNanos);
       }

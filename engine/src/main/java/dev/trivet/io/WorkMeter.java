@@ -1,5 +1,6 @@
 package dev.trivet.io;
 
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -9,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The CPU time, I/O and memory of one operator on one node. Each thread has a current meter, which
  * disks, calls, spill files and memory reservations charge, so an operator measures nothing itself.
- * Any thread may read a meter. A thread's CPU time is added when it next suspends or ends.
+ * Any thread may read a meter. A thread's CPU time is added when it next suspends or ends. A meter
+ * that belongs to a {@link LaneLedger} also reports to it when its threads run and why they wait.
  */
 public final class WorkMeter {
   private static final ThreadLocal<ThreadState> STATES = ThreadLocal.withInitial(ThreadState::new);
@@ -26,7 +28,50 @@ public final class WorkMeter {
     void close();
   }
 
+  /** A thread's wait. Closing it resumes the meter. Any thread may call the other methods. */
+  public static final class Suspension implements Activation {
+    private final WorkMeter meter;
+    private final Wait wait;
+    private final LaneLedger.@Nullable Entry entry;
+    private final long version;
+
+    private Suspension(WorkMeter meter, Wait wait, LaneLedger.@Nullable Entry entry, long version) {
+      this.meter = meter;
+      this.wait = wait;
+      this.entry = entry;
+      this.version = version;
+    }
+
+    /**
+     * Records that the thread now lacks only a core.
+     *
+     * @param wakerId the peer whose message has ended the wait, if any
+     */
+    public void markRunnable(@Nullable String wakerId) {
+      if (entry != null) {
+        entry.changeWait(version, Wait.CORE, wakerId, System.nanoTime());
+      }
+    }
+
+    /** Undoes {@link #markRunnable}, if the thread must wait again. */
+    public void markBlocked() {
+      if (entry != null) {
+        entry.changeWait(version, wait, null, System.nanoTime());
+      }
+    }
+
+    boolean hasLedger() {
+      return entry != null;
+    }
+
+    @Override
+    public void close() {
+      meter.restoreMeter();
+    }
+  }
+
   private final WorkMeter total;
+  private final LaneLedger.@Nullable Phase phase;
   private final int slot = Math.floorMod(NEXT_SLOT.getAndIncrement(), SLOT_COUNT);
   private final LongAdder cpuNanos = new LongAdder();
   private final LongAdder readBytes = new LongAdder();
@@ -40,13 +85,19 @@ public final class WorkMeter {
 
   public WorkMeter() {
     total = this;
+    phase = null;
   }
 
-  /**
-   * Creates the meter of a phase, which has its own CPU time and charges bytes to {@code total}.
-   */
-  public WorkMeter(WorkMeter total) {
+  /** Creates a meter whose threads count in {@code phase}. */
+  public WorkMeter(LaneLedger.Phase phase) {
+    total = this;
+    this.phase = phase;
+  }
+
+  /** Creates the meter of a step, which has its own CPU time and charges bytes to {@code total}. */
+  public WorkMeter(WorkMeter total, LaneLedger.Phase phase) {
     this.total = total;
+    this.phase = phase;
   }
 
   public static WorkMeter getCurrent() {
@@ -54,18 +105,21 @@ public final class WorkMeter {
   }
 
   /**
-   * Stops the current meter for a wait. This is optional: see {@link CarrierClock} for the error of
-   * a wait without it.
+   * Stops the current meter for {@code wait}. A thread that blocks without this counts as waiting
+   * for another thread, and {@link CarrierClock} describes the error of its CPU time.
    */
-  public static Activation suspendCurrent() {
-    return NONE.activate();
+  public static Suspension suspendCurrent(Wait wait) {
+    ThreadState state = STATES.get();
+    WorkMeter previous = state.switchMeter(NONE, wait);
+    return new Suspension(
+        previous, wait, previous.phase == null ? null : state.entry, state.entryVersion);
   }
 
   /**
    * Makes this the calling thread's meter. It reads the clock, so call it per batch, not per row.
    */
   public Activation activate() {
-    return STATES.get().switchMeter(this).restorer;
+    return STATES.get().switchMeter(this, null).restorer;
   }
 
   /** Runs {@code task} with this as the current meter. */
@@ -114,7 +168,7 @@ public final class WorkMeter {
     return flags.get();
   }
 
-  /** Returns the CPU time without that of the phases. */
+  /** Returns the CPU time without that of the steps. */
   public long getCpuNanos() {
     return cpuNanos.sum();
   }
@@ -140,7 +194,7 @@ public final class WorkMeter {
   }
 
   private void restoreMeter() {
-    var _ = STATES.get().switchMeter(this);
+    var _ = STATES.get().switchMeter(this, null);
   }
 
   /**
@@ -179,9 +233,14 @@ public final class WorkMeter {
     private @Nullable CarrierClock clock;
     private @Nullable CpuBuffer buffer;
     private long switchNanos;
+    private LaneLedger.@Nullable Entry entry;
+    private long entryVersion;
+
+    /** The CPU time of which {@link #entry} has not been told. */
+    private long entryCpuNanos;
 
     /** Charges the time since the last switch to the previous meter, and returns that meter. */
-    WorkMeter switchMeter(WorkMeter next) {
+    WorkMeter switchMeter(WorkMeter next, @Nullable Wait wait) {
       WorkMeter previous = meter;
       if (!next.equals(previous)) {
         clock = CarrierClock.findCurrent(clock);
@@ -190,15 +249,36 @@ public final class WorkMeter {
           clock.skipInterval(nowNanos);
         } else {
           buffer = buffer == null ? new CpuBuffer() : buffer;
-          buffer.addNanos(previous, clock.measureInterval(switchNanos, nowNanos));
+          long cpuNanos = clock.measureInterval(switchNanos, nowNanos);
+          buffer.addNanos(previous, cpuNanos);
+          entryCpuNanos += cpuNanos;
           if (next.equals(NONE)) {
             buffer.flushSlots();
           }
         }
         switchNanos = nowNanos;
         meter = next;
+        if (!Objects.equals(next.phase, previous.phase)) {
+          updateLedger(wait == null ? next.phase : previous.phase, wait, nowNanos);
+        }
       }
       return previous;
+    }
+
+    private void updateLedger(
+        LaneLedger.@Nullable Phase phase, @Nullable Wait wait, long nowNanos) {
+      if (entry != null && (phase == null || !phase.getLedger().equals(entry.getLedger()))) {
+        entry.removeThread(entryCpuNanos, nowNanos);
+        entry = null;
+      }
+      if (phase != null) {
+        if (entry == null) {
+          entry = phase.getLedger().addThread(Thread.currentThread());
+          entryCpuNanos = 0;
+        }
+        entryVersion = entry.changeState(phase, wait, entryCpuNanos, nowNanos);
+        entryCpuNanos = 0;
+      }
     }
   }
 }

@@ -22,4 +22,5 @@ public record FragmentStatistics(
     double cpuBusySeconds,
     long peakMemoryBytes,
     double elapsedSeconds,
-    long outputRowCount) {}
+    long outputRowCount,
+    WorkerActivity activity) {}

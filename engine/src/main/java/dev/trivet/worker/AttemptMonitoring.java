@@ -11,10 +11,12 @@ import dev.trivet.execution.pipeline.TopThreshold;
 import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.control.NodeRates;
+import dev.trivet.io.cpu.ProcessSnapshot;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.node.QueryMessages.WorkerProgress;
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.OperatorMetric;
+import dev.trivet.plan.WorkerActivity;
 import dev.trivet.plan.WorkerReport;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -38,6 +40,7 @@ final class AttemptMonitoring {
   private final NodeRates rates;
   private final long startNanos;
   private final long startCpuNanos = OPERATING_SYSTEM.getProcessCpuTime();
+  private final ProcessSnapshot processStart = new ProcessSnapshot();
   private long peakMemoryBytes;
 
   AttemptMonitoring(
@@ -53,6 +56,12 @@ final class AttemptMonitoring {
             worker.latestRates,
             new NodeRates(List.of(), Double.POSITIVE_INFINITY, worker.sizing.laneCount()));
     startNanos = clock.getNanoTime();
+    profiler
+        .getLedger()
+        .startCounting(
+            worker.sizing.laneCount(),
+            worker.transport.getLink()::getSaturatedNanos,
+            System.nanoTime());
   }
 
   synchronized WorkerReport getReport() {
@@ -73,7 +82,8 @@ final class AttemptMonitoring {
             Math.min(elapsedSeconds, operatorCpuSeconds / rates.coreCount()),
             peakMemoryBytes,
             elapsedSeconds,
-            profiler.getOutputRowCount());
+            profiler.getOutputRowCount(),
+            measureActivity());
     return new WorkerReport(statistics, profiler.getProgress(), profiler.readMetrics());
   }
 
@@ -91,6 +101,19 @@ final class AttemptMonitoring {
 
   void raiseThreshold(long score) {
     requireNonNull(threshold, "the fragment has no limited sort").raiseThreshold(score);
+  }
+
+  private WorkerActivity measureActivity() {
+    double diskRate = rates.getTotalDiskBytesPerSecond();
+    double linkRate = rates.linkBytesPerSecond();
+    return new WorkerActivity(
+        profiler.getLedger().createReport(System.nanoTime()),
+        processStart.measureUsage(),
+        profiler.sumMetric(OperatorMetric.SCANNED_ROW_COUNT)
+            + profiler.sumMetric(OperatorMetric.ROW_COUNT),
+        rates.coreCount(),
+        Double.isFinite(diskRate) ? diskRate : 0,
+        Double.isFinite(linkRate) ? linkRate : 0);
   }
 
   /** A link without a throttle reports no busy time, so its bytes count at its measured rate. */

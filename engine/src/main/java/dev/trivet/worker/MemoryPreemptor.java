@@ -4,6 +4,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Wait;
 import dev.trivet.node.QueryPriority;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,7 +110,7 @@ final class MemoryPreemptor {
       }
       awaitedRelease = release.copy();
     }
-    Futures.await(awaitedRelease);
+    Futures.await(awaitedRelease, Wait.MEMORY);
     return true;
   }
 

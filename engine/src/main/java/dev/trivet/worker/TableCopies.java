@@ -11,6 +11,7 @@ import dev.trivet.execution.MemoryReservation;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
+import dev.trivet.io.Wait;
 import dev.trivet.io.message.Reply;
 import dev.trivet.node.QueryMessages.ReadTableCopy;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -81,7 +82,7 @@ final class TableCopies {
     CompletableFuture<Optional<byte[]>> transfer = new CompletableFuture<>();
     CompletableFuture<Optional<byte[]>> running = transfers.putIfAbsent(tableId, transfer);
     if (running != null) {
-      return Futures.await(running);
+      return Futures.await(running, Wait.REPLY);
     }
     try {
       byte[] copy = transferCopy(tableId);
@@ -142,7 +143,8 @@ final class TableCopies {
                     nodeId ->
                         requestRows(nodeId, tableId, false)
                             .thenAccept(rows -> appendBlock(rows, copy)))
-                .toList()));
+                .toList()),
+        Wait.REPLY);
     // The workers' batches have few rows each, so decoding them would cost every later scan.
     List<DataType> types = request.getTable(tableId).types();
     return encodeRows(types, BlockDecoder.open(types, copy.toByteArray()));

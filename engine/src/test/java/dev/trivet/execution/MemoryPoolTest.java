@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.LaneLedger;
+import dev.trivet.io.LaneState;
+import dev.trivet.io.WorkMeter;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -11,6 +14,16 @@ import org.junit.jupiter.api.Timeout;
 
 class MemoryPoolTest {
   private final MemoryPool pool = new MemoryPool(1000);
+
+  @Test
+  void reportsAWaitForMemory() {
+    LaneLedger ledger = new LaneLedger();
+    ledger.startCounting(1, () -> 0, System.nanoTime());
+    pool.createGrant(Long.MAX_VALUE).createReservation().resize(800);
+    new WorkMeter(ledger.build).runTask(() -> pool.awaitReservation(400, _ -> false).close());
+    assertThat(ledger.createReport(System.nanoTime()).build().getSeconds(LaneState.MEMORY))
+        .isPositive();
+  }
 
   @Test
   void headroomServesOnlyWorkingSets() {

@@ -61,7 +61,7 @@ class WorkMeterTest {
 
   @Test
   void countsThePeakMemoryOfAllPhasesTogether() {
-    WorkMeter phase = new WorkMeter(outer);
+    WorkMeter phase = new WorkMeter(outer, new LaneLedger().build);
     phase.addMemoryBytes(100);
     outer.addMemoryBytes(30);
     phase.addMemoryBytes(-100);

@@ -2,6 +2,10 @@ package dev.trivet.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.io.LaneReport;
+import dev.trivet.io.LaneState;
+import dev.trivet.io.LaneTimes;
+import dev.trivet.io.cpu.ProcessUsage;
 import dev.trivet.optimizer.explain.Explain;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.FragmentStatistics;
@@ -9,6 +13,7 @@ import dev.trivet.plan.OperatorMetric;
 import dev.trivet.plan.OperatorStatistics;
 import dev.trivet.plan.QueryStatistics;
 import dev.trivet.plan.QueryStatistics.FragmentRun;
+import dev.trivet.plan.WorkerActivity;
 import dev.trivet.plan.WorkerReport;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +23,21 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class ExplainTest {
+  static final WorkerActivity ACTIVITY =
+      new WorkerActivity(
+          new LaneReport(
+              2,
+              LaneTimes.of(LaneState.DISK, 0.5),
+              new LaneTimes(Map.of(LaneState.COMPUTING, 0.5, LaneState.CREDITS, 0.8)),
+              0.25,
+              0.9,
+              Map.of("b", LaneTimes.of(LaneState.CREDITS, 0.8))),
+          new ProcessUsage(0, 0, 0, 0, 0, 0, 0, 0),
+          1000,
+          2,
+          0,
+          0);
+
   private static final OptimizedPlan PLAN = TestPlanner.SILTMARK.planQuery(2);
 
   @Test
@@ -36,9 +56,26 @@ class ExplainTest {
   }
 
   @Test
+  void namesTheWaitsAndTheAwaitedWorker() {
+    FragmentStatistics worker =
+        new FragmentStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 7, ACTIVITY);
+    QueryStatistics statistics =
+        new QueryStatistics(0, 0, 3, 7, 0, 0, List.of(createRun(0, 1, 0, worker)));
+    assertThat(Explain.toText(PLAN, statistics))
+        .containsSequence(
+            "Time of all lanes, 4.00 s:",
+            "  Builds 25%: disk 25%",
+            "  Probes 75%: computing 25%, credits 40%, finished 10%",
+            "Waited for b 40%: credits 40%. Its rows are 1.0 times the median, and its CPU time per row 1.0 times:");
+    JsonNode json = JsonMapper.shared().readTree(Explain.toJson(PLAN, statistics));
+    assertThat(json.at("/awaited_workers/0/wait_seconds/credits").asDouble()).isEqualTo(1.6);
+    assertThat(json.at("/nodes/0/lane_seconds/build/disk").asDouble()).isEqualTo(0.5);
+  }
+
+  @Test
   void sumsEachWorkersMeasurementsOverFragments() {
     FragmentStatistics worker =
-        new FragmentStatistics(100, 0.5, 0, 20, 30, 0, 0.25, 0.2, 0.2, 4000, 1, 7);
+        new FragmentStatistics(100, 0.5, 0, 20, 30, 0, 0.25, 0.2, 0.2, 4000, 1, 7, ACTIVITY);
     QueryStatistics statistics =
         new QueryStatistics(
             0.02, 0, 3, 7, 0, 0, List.of(createRun(0, 2, 0, worker), createRun(1, 1, 1.5, worker)));

@@ -69,7 +69,8 @@ class ProgressEstimatorTest {
             new long[] {TABLE_ROW_COUNT},
             new long[] {selectedRowCount},
             new long[] {readRowCount});
-    FragmentStatistics worker = new FragmentStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    FragmentStatistics worker =
+        new FragmentStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ExplainTest.ACTIVITY);
     FragmentRun run =
         new FragmentRun(
             0,

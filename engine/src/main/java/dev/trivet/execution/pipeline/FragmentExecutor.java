@@ -93,7 +93,7 @@ public final class FragmentExecutor {
       unstartedReaders.forEach(BatchReader::close);
       taskScopes.forEach(scope -> scope.scanScheduler.discardScans());
     }
-    threads.run(lastStep);
+    threads.run(() -> analysis.getProfiler().lastStepMeter.runTask(lastStep));
   }
 
   private void runTask(Scope scope, IntFunction<List<BatchSink>> taskOutputs) {

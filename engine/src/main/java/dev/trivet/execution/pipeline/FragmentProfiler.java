@@ -2,9 +2,12 @@ package dev.trivet.execution.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.trivet.io.LaneLedger;
+import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.FragmentProgress;
 import dev.trivet.plan.OperatorMetric;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.storage.scan.ScanCounters;
@@ -19,21 +22,31 @@ public final class FragmentProfiler {
   /** Is charged for encoding, storing and mirroring the root's rows. */
   final OperatorProfiler output;
 
+  /** Is charged for the wait for other workers after the last row. It belongs to no operator. */
+  final WorkMeter lastStepMeter;
+
+  private final LaneLedger ledger = new LaneLedger();
+  private final long startNanos = System.nanoTime();
   private final IdentityHashMap<PlanNode, OperatorProfiler> operatorsByNode =
       new IdentityHashMap<>();
   private final List<OperatorProfiler> operators = new ArrayList<>();
   private final List<ScanCounters> scans = new ArrayList<>();
 
   FragmentProfiler(PlanNode root) {
-    long startNanos = System.nanoTime();
+    addOperators(root, ledger.probe);
     for (PlanNode node : Plans.findNodes(root, PlanNode.class)) {
-      operators.add(operatorsByNode.computeIfAbsent(node, _ -> new OperatorProfiler(startNanos)));
+      operators.add(getOperator(node));
       if (node instanceof Scan) {
         scans.add(operators.getLast().scanCounters);
       }
     }
-    output = new OperatorProfiler(startNanos);
+    output = new OperatorProfiler(startNanos, ledger.probe, ledger.probe);
     operators.add(output);
+    lastStepMeter = new WorkMeter(ledger.probe);
+  }
+
+  public LaneLedger getLedger() {
+    return ledger;
   }
 
   public ScanCounters getScanCounters(Scan scan) {
@@ -72,6 +85,19 @@ public final class FragmentProfiler {
 
   OperatorProfiler getOperator(PlanNode node) {
     return requireNonNull(operatorsByNode.get(node), "the node is not in the fragment's plan");
+  }
+
+  /** All that feeds a hash table counts as a build, also the probes of other tables. */
+  private void addOperators(PlanNode node, LaneLedger.Phase phase) {
+    operatorsByNode.computeIfAbsent(
+        node,
+        _ -> new OperatorProfiler(startNanos, phase, node instanceof Join ? ledger.build : phase));
+    if (node instanceof Join join) {
+      addOperators(join.left(), phase);
+      addOperators(join.right(), ledger.build);
+    } else {
+      node.children().forEach(child -> addOperators(child, phase));
+    }
   }
 
   private static <T> long[] readCounts(List<T> owners, ToLongFunction<T> counter) {

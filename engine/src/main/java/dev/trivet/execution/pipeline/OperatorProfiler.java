@@ -2,6 +2,7 @@ package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.io.LaneLedger;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.OperatorMetric;
 import dev.trivet.storage.scan.ScanCounters;
@@ -22,10 +23,10 @@ import java.util.function.Supplier;
 final class OperatorProfiler {
   private static final OperatorMetric[] METRICS = OperatorMetric.values();
 
-  final WorkMeter meter = new WorkMeter();
+  final WorkMeter meter;
 
-  /** The phase of {@link OperatorMetric#SINK_CPU_NANOS}. */
-  final WorkMeter sinkMeter = new WorkMeter(meter);
+  /** The step of {@link OperatorMetric#SINK_CPU_NANOS}. */
+  final WorkMeter sinkMeter;
 
   final ScanCounters scanCounters = new ScanCounters();
 
@@ -36,8 +37,10 @@ final class OperatorProfiler {
   private volatile long finishNanos;
   private volatile boolean ignoresRows;
 
-  OperatorProfiler(long startNanos) {
+  OperatorProfiler(long startNanos, LaneLedger.Phase phase, LaneLedger.Phase sinkPhase) {
     this.startNanos = startNanos;
+    meter = new WorkMeter(phase);
+    sinkMeter = new WorkMeter(meter, sinkPhase);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.KeyFilter;
+import dev.trivet.io.Wait;
 import dev.trivet.plan.PlanNode.Scan;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -113,11 +114,11 @@ final class Scope {
 
   /** Returns a runtime filter, which is empty if its builder gave up. */
   CompletableFuture<Optional<KeyFilter>> getFilter(int filterId) {
-    return filters.computeIfAbsent(filterId, _ -> new CompletableFuture<>());
+    return filters.computeIfAbsent(filterId, _ -> Wait.BUILD.createFuture());
   }
 
   CompletableFuture<BuildSide> getBuild(int joinId) {
-    return builds.computeIfAbsent(joinId, _ -> new CompletableFuture<>());
+    return builds.computeIfAbsent(joinId, _ -> Wait.BUILD.createFuture());
   }
 
   /** Keeps the pipeline of a scan that was scheduled before this scope's plan is prepared. */

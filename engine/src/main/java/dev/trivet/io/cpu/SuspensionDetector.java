@@ -55,7 +55,7 @@ public final class SuspensionDetector {
     return CpuMeter.readRunQueueNanos() + readCollectionNanos();
   }
 
-  private static long readCollectionNanos() {
+  static long readCollectionNanos() {
     return TimeUnit.MILLISECONDS.toNanos(
         ManagementFactory.getGarbageCollectorMXBeans().stream()
             .mapToLong(GarbageCollectorMXBean::getCollectionTime)

@@ -3,6 +3,7 @@ package dev.trivet.io.cpu;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Wait;
 import dev.trivet.io.WorkMeter;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.locks.LockSupport;
@@ -101,7 +102,7 @@ public final class TimeSlice {
           SqlState.CONFIGURATION_LIMIT_EXCEEDED, "an optional step has exceeded its timeout");
     }
     if (thread.isVirtual() && System.nanoTime() - startNanos > SLICE_NANOS) {
-      try (WorkMeter.Activation _ = WorkMeter.suspendCurrent()) {
+      try (WorkMeter.Activation _ = WorkMeter.suspendCurrent(Wait.CORE)) {
         if (group != null) {
           group.deferWhileOutranked();
         }

@@ -8,6 +8,7 @@ import dev.trivet.io.IoAccount;
 import dev.trivet.io.PlatformThreads;
 import dev.trivet.io.TokenBucket;
 import dev.trivet.io.Usage;
+import dev.trivet.io.Wait;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -535,7 +536,8 @@ public final class Disk {
     return Futures.await(
         CompletableFuture.supplyAsync(
             () -> trackOperation(syncBytes, () -> runOperation(verb, name, operation)),
-            syncExecutor));
+            syncExecutor),
+        Wait.DISK);
   }
 
   /** Synchronized so that no thread uses a new directory before its own entry is durable. */

@@ -8,6 +8,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Wait;
 import dev.trivet.io.WorkMeter;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
@@ -161,7 +162,7 @@ public final class DiskFile implements AutoCloseable {
   /** Makes the contents durable. A new name also needs {@link Disk#syncDirectory}. */
   public void sync() {
     long syncedSize = size;
-    Futures.await(appends);
+    Futures.await(appends, Wait.DISK);
     disk.runSync(
         name,
         syncedSize,

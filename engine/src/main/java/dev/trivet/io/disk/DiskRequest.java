@@ -1,6 +1,7 @@
 package dev.trivet.io.disk;
 
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Wait;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ final class DiskRequest {
   final long arrivalNanos;
 
   /** Canceling it drops the transfers that have not started. */
-  final CompletableFuture<Void> completion = new CompletableFuture<>();
+  final CompletableFuture<Void> completion = Wait.DISK.createFuture();
 
   /** Each turn of the account starts with its lowest order. Is set before the request is queued. */
   int order;

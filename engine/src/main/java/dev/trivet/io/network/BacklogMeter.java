@@ -1,6 +1,7 @@
 package dev.trivet.io.network;
 
 import dev.trivet.io.Clock;
+import dev.trivet.io.Stopwatch;
 import dev.trivet.io.Usage;
 
 /**
@@ -16,6 +17,7 @@ final class BacklogMeter {
   private static final double STALL_SECONDS = 1;
 
   private final Clock clock;
+  private final Stopwatch saturation = new Stopwatch();
   private int connectionCount;
   private int backlogCount;
   private long periodStartNanos;
@@ -36,6 +38,11 @@ final class BacklogMeter {
     if (!wasSaturated && isSaturated()) {
       startPeriod();
     }
+    saturation.setRunning(isSaturated(), clock.getNanoTime());
+  }
+
+  synchronized long getSaturatedNanos() {
+    return saturation.getElapsedNanos(clock.getNanoTime());
   }
 
   synchronized int getConnectionCount() {

@@ -101,6 +101,13 @@ public final class Link {
     return busyUsage;
   }
 
+  /** Returns the time for which each throttle and the sockets have had a backlog, summed. */
+  public long getSaturatedNanos() {
+    return sendBucket.getSaturatedNanos()
+        + receiveBucket.getSaturatedNanos()
+        + backlogMeter.getSaturatedNanos();
+  }
+
   /** Sets the rate from which socket buffers and the event loop's pauses follow. */
   public void setMeasuredRate(double bytesPerSecond) {
     measuredBytesPerSecond = bytesPerSecond;

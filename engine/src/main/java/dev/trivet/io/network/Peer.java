@@ -3,6 +3,7 @@ package dev.trivet.io.network;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Wait;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -105,7 +106,7 @@ final class Peer {
 
   /** Returns a future for the reply to call {@code callId}, which fails with the session. */
   CompletableFuture<Frame> expectReply(long callId) {
-    CompletableFuture<Frame> reply = new CompletableFuture<>();
+    CompletableFuture<Frame> reply = Wait.REPLY.withPeer(nodeId).createFuture();
     pendingCalls.put(callId, reply);
     var _ = reply.whenComplete((_, _) -> pendingCalls.remove(callId));
     Futures.failIfPresent(reply, failure);

@@ -44,7 +44,7 @@ public final class Transport implements AutoCloseable {
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
   /** Increase it once in each release that changes any request, reply or plan. */
-  static final long PROTOCOL_VERSION = 5;
+  static final long PROTOCOL_VERSION = 6;
 
   /** The receiver of one-way messages. Its methods run on I/O threads and must not block. */
   public interface MessageHandler {

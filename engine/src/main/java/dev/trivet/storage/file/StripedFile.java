@@ -3,6 +3,7 @@ package dev.trivet.storage.file;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Wait;
 import dev.trivet.io.disk.Disk;
 import dev.trivet.io.disk.FileSpan;
 import dev.trivet.storage.format.ByteRange;
@@ -28,7 +29,7 @@ public record StripedFile(
   public record PendingRead(CompletableFuture<Void> completion, byte[] data) {
     /** Returns the concatenated ranges, followed by a decoder's padding. */
     public byte[] get() {
-      Futures.await(completion);
+      Futures.await(completion, Wait.DISK);
       return data;
     }
   }

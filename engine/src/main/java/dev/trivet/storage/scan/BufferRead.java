@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Wait;
 import dev.trivet.storage.file.Section;
 import dev.trivet.storage.file.Slice;
 import dev.trivet.storage.file.StripedFileReader;
@@ -29,6 +30,7 @@ final class BufferRead {
   private final IoAccount account;
   private final CompletableFuture<byte[]> buffer = new CompletableFuture<>();
   private @Nullable CompletableFuture<Void> localRead;
+  private volatile boolean isRemote;
   private int usedSliceCount;
 
   BufferRead(ScanResources resources, List<SliceRead> slices, IoAccount account) {
@@ -86,7 +88,7 @@ final class BufferRead {
 
   /** Returns the verified blocks of {@code read}, from another replica if these are corrupt. */
   ChunkBlocks awaitBlocks(SliceRead read) {
-    byte[] data = Futures.await(buffer);
+    byte[] data = Futures.await(buffer, isRemote ? Wait.REPLY : Wait.DISK);
     try {
       return read.slice.verifyBlocks(data, read.getSourceOffset());
     } catch (TrivetException e) {
@@ -129,6 +131,7 @@ final class BufferRead {
   }
 
   private void startRemoteRead(@Nullable Throwable localError) {
+    isRemote = true;
     var _ =
         buffer.completeAsync(
             () -> {

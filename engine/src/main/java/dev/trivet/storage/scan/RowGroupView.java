@@ -5,6 +5,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Wait;
 import dev.trivet.storage.format.PageBounds;
 import dev.trivet.storage.format.RowGroupIndex;
 import dev.trivet.storage.table.HiddenColumn;
@@ -87,7 +88,7 @@ public final class RowGroupView {
   /** Returns null if no row of the load is deleted. */
   @Nullable DeletionBitmap awaitDeletions() {
 
-    return deletions == null ? null : Futures.await(deletions);
+    return deletions == null ? null : Futures.await(deletions, Wait.DISK);
   }
 
   /** Returns a page of a column that is not stored. */

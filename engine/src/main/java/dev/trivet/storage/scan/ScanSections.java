@@ -1,6 +1,7 @@
 package dev.trivet.storage.scan;
 
 import dev.trivet.io.Futures;
+import dev.trivet.io.Wait;
 import dev.trivet.plan.ReplicaShare;
 import dev.trivet.plan.Split.TableSplit;
 import dev.trivet.storage.file.Section;
@@ -99,7 +100,7 @@ final class ScanSections {
     if (!localSections.isEmpty()) {
       return localSections.remove();
     }
-    RemoteSection remote = Futures.await(pendingIndexes.remove());
+    RemoteSection remote = Futures.await(pendingIndexes.remove(), Wait.REPLY);
     requestIndexes();
     StoredLoad load = Objects.requireNonNull(remoteLoads.get(remote.location().loadId()));
     return new ScanSection(load, remote.location(), remote.index(), null, 0);

@@ -3,6 +3,7 @@ package dev.trivet.storage.scan;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.io.Futures;
+import dev.trivet.io.Wait;
 import dev.trivet.storage.file.Slice;
 import dev.trivet.storage.format.ChunkBlocks;
 import dev.trivet.storage.scan.BufferCache.ChunkKey;
@@ -26,7 +27,7 @@ public final class SharedReads {
     private final ChunkKey key;
     private final Slice slice;
     private final int length;
-    private final CompletableFuture<Optional<byte[]>> data = new CompletableFuture<>();
+    private final CompletableFuture<Optional<byte[]>> data = Wait.DISK.createFuture();
 
     // Guarded by the SharedReads.
     private int unclaimedUseCount;

@@ -39,7 +39,9 @@ final class JsonExplainer {
       root.put("row_count", statistics.resultRowCount());
       root.put("replan_count", statistics.replanCount());
       root.put("discarded_cpu_seconds", statistics.discardedCpuSeconds());
-      addNodes(root.putArray("nodes"));
+      WaitProfile waits = WaitProfile.create(measurements.getRuns());
+      WaitJsonWriter.addProfile(root, waits);
+      addNodes(root.putArray("nodes"), waits);
       addTasks(root.putArray("tasks"));
       root.putPOJO("operators", profile.listRows(printer));
     }
@@ -82,7 +84,7 @@ final class JsonExplainer {
     printer.print(segment).forEach(json.putArray("stages")::add);
   }
 
-  private void addNodes(ArrayNode nodes) {
+  private void addNodes(ArrayNode nodes, WaitProfile waits) {
     Map<String, ObjectNode> nodesById = new TreeMap<>();
     for (FragmentRun run : measurements.getRuns()) {
       run.workers()
@@ -94,6 +96,10 @@ final class JsonExplainer {
                       run,
                       worker));
     }
+    nodesById.forEach(
+        (nodeId, node) ->
+            WaitJsonWriter.addLaneSeconds(
+                node, waits.workers().getOrDefault(nodeId, WorkerTime.NONE)));
     nodes.addAll(nodesById.values());
   }
 
@@ -102,14 +108,17 @@ final class JsonExplainer {
       new TreeMap<>(run.workers())
           .forEach(
               (nodeId, worker) ->
-                  tasks
-                      .addObject()
-                      .put("fragment_id", run.fragmentId())
-                      .put("node_id", nodeId)
-                      .put("elapsed_seconds", worker.elapsedSeconds())
-                      .put("disk_busy_seconds", worker.diskBusySeconds())
-                      .put("network_busy_seconds", worker.networkBusySeconds())
-                      .put("cpu_busy_seconds", worker.cpuBusySeconds()));
+                  WaitJsonWriter.addTask(
+                      tasks
+                          .addObject()
+                          .put("fragment_id", run.fragmentId())
+                          .put("node_id", nodeId)
+                          .put("elapsed_seconds", worker.elapsedSeconds())
+                          .put("disk_busy_seconds", worker.diskBusySeconds())
+                          .put("network_busy_seconds", worker.networkBusySeconds())
+                          .put("cpu_busy_seconds", worker.cpuBusySeconds()),
+                      run,
+                      worker));
     }
   }
 

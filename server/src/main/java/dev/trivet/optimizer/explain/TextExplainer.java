@@ -57,6 +57,7 @@ final class TextExplainer {
       lines.add("Stages of segment " + (index + 1) + ":");
       printer.print(prediction.segments().get(index)).forEach(line -> lines.add("  " + line));
     }
+    lines.addAll(WaitPrinter.formatLines(measurements.getRuns()));
     lines.addAll(OperatorTable.formatLines(profile, printer));
     return lines;
   }
