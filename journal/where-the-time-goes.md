@@ -11,6 +11,8 @@ python journal/where-the-time-goes.py status.json off workload/queries/*.sql    
   --rate 40 --arrivals 200 --traffic-seed 77 --set trivet.buffer_cache=on
 ```
 
+That script is in commit e135abfc. `trivet benchmark waits` has replaced it ([named-waits.md](named-waits.md)).
+
 ## The table
 
 Each query ran alone, three times, and the table has its median run. Times are measured seconds.

@@ -19,7 +19,10 @@ public interface Workload {
 
   /** Returns the queries with {@code names}, in that order. */
   default List<Query> selectQueries(List<String> names) {
-    List<Query> queries = getQueries();
+    return selectQueries(getQueries(), names);
+  }
+
+  static List<Query> selectQueries(List<Query> queries, List<String> names) {
     List<String> knownNames = queries.stream().map(Query::name).toList();
     for (String name : names) {
       if (!knownNames.contains(name)) {

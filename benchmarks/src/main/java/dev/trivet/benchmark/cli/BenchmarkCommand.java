@@ -33,6 +33,8 @@ import picocli.CommandLine.Spec;
     name = "benchmark",
     description = "Generate data, load it, time queries and verify their answers against DuckDB.",
     subcommands = {
+      WaitsCommand.class,
+      AllToAllCommand.class,
       ShapesCommand.class,
       AdaptationCommand.class,
       FairnessCommand.class,
