@@ -1,6 +1,7 @@
 package dev.trivet.columnar;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What code needs to know about an error beyond its SQLSTATE. It travels between nodes with the
@@ -21,6 +22,15 @@ public sealed interface ErrorDetail {
 
   /** A query needs a section from a replica that it cannot reach. */
   record UnavailableSection() implements ErrorDetail {}
+
+  /**
+   * A row violates a constraint.
+   *
+   * @param rowDescription the key or the row; null if the user may not read the table
+   */
+  record ConstraintViolation(
+      String schemaName, String tableName, String constraintName, @Nullable String rowDescription)
+      implements ErrorDetail {}
 
   /** A plan has found that it needs a part which it was built without. */
   record PlanDemand(Part part, int key) implements ErrorDetail {

@@ -126,7 +126,7 @@ final class ColumnEdits {
       if (previous != null
           && (table == null
               || table.id() != previous.id()
-              || !table.getConstraints().keys().equals(previous.getConstraints().keys()))) {
+              || !table.getConstraints().entries().equals(previous.getConstraints().entries()))) {
         Indexer.TABLES
             .findValues(tables, IndexKey.Kind.REFERENCED_TABLE.createKey(previous.id()))
             .forEach(referrer -> referrers.put(referrer.getKey(), referrer));
@@ -136,7 +136,7 @@ final class ColumnEdits {
       TableConstraints remaining =
           table
               .getConstraints()
-              .removeKeys(
+              .removeEntries(
                   key ->
                       key.reference() != null
                           && CatalogEditor.findTable(tables, key.reference().tableId())

@@ -21,7 +21,7 @@ abstract class Indexer<K extends Comparable<K>, V> {
         Set<IndexKey> listIndexKeys(Table table) {
           Set<IndexKey> keys = listRelationKeys(table);
           keys.addAll(listReplicaMapKeys(table.streamStoredLoads()));
-          for (KeyConstraint key : table.getConstraints().keys()) {
+          for (Constraint key : table.getConstraints().entries()) {
             if (key.reference() != null) {
               keys.add(Kind.REFERENCED_TABLE.createKey(key.reference().tableId()));
             }

@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param compaction whether it merges earlier loads; users do not see such a load
  * @param deletion whether it marks deleted rows; users do not see it, and while it runs, no
  *     compaction of its table commits
+ * @param ticket null unless it has no rows, and only queues a transaction's commit
  */
 public record LoadRecord(
     long loadId,
@@ -21,12 +23,45 @@ public record LoadRecord(
     boolean compaction,
     boolean deletion,
     State state,
-    long rowCount) {
+    long rowCount,
+    @Nullable CommitTicket ticket) {
   public LoadRecord {
     // The catalog keeps one record for each label.
     tableName = tableName.intern();
     coordinatorId = coordinatorId.intern();
   }
+
+  public LoadRecord(
+      long loadId,
+      long tableId,
+      String tableName,
+      @Nullable String label,
+      String coordinatorId,
+      long startMillis,
+      boolean compaction,
+      boolean deletion,
+      State state,
+      long rowCount) {
+    this(
+        loadId,
+        tableId,
+        tableName,
+        label,
+        coordinatorId,
+        startMillis,
+        compaction,
+        deletion,
+        state,
+        rowCount,
+        null);
+  }
+
+  /**
+   * Asks later transactions to add no rows to {@code tableIds} before {@code expiryMillis}.
+   *
+   * @param durationMillis the time that its holder needs once the earlier tickets are released
+   */
+  public record CommitTicket(List<Long> tableIds, long durationMillis, long expiryMillis) {}
 
   /** A load leaves {@code RUNNING} once, by a catalog entry. */
   public enum State {
@@ -46,7 +81,8 @@ public record LoadRecord(
         compaction,
         deletion,
         state,
-        rowCount);
+        rowCount,
+        ticket);
   }
 
   LoadRecord withOutcome(State newState, long newRowCount) {
@@ -60,7 +96,8 @@ public record LoadRecord(
         compaction,
         deletion,
         newState,
-        newRowCount);
+        newRowCount,
+        ticket);
   }
 
   LoadRecord withRows(Table table, long newRowCount) {
@@ -74,7 +111,8 @@ public record LoadRecord(
         compaction,
         deletion,
         state,
-        newRowCount);
+        newRowCount,
+        ticket);
   }
 
   LoadRecord withTableId(long newTableId) {
@@ -88,6 +126,7 @@ public record LoadRecord(
         compaction,
         deletion,
         state,
-        rowCount);
+        rowCount,
+        ticket);
   }
 }

@@ -8,6 +8,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.Deletions;
+import dev.trivet.storage.table.StoredLoad;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -121,6 +122,35 @@ public sealed interface Precondition {
     }
   }
 
+  /**
+   * The table has no rows but those that it had at {@code version}, in {@code loadIds}. Deletions
+   * and merges each keep this true, but both together may not.
+   */
+  record NoAddedRows(long tableId, long version, List<Long> loadIds) implements Precondition {
+    public static NoAddedRows of(CatalogState state, Table table) {
+      return new NoAddedRows(
+          table.id(), state.version(), table.loads().stream().map(StoredLoad::loadId).toList());
+    }
+
+    /** Returns whether {@code state}, or a version before it, may violate this precondition. */
+    public boolean hasChangedRows(CatalogState state) {
+      return state
+          .findRetainedTable(tableId)
+          .filter(table -> table.rowsVersion() > version)
+          .isPresent();
+    }
+
+    @Override
+    public void checkState(CatalogState state) {
+      if (hasChangedRows(state)) {
+        Table table = state.findRetainedTable(tableId).orElseThrow();
+        if (!Set.copyOf(loadIds).containsAll(table.getDeletions().keySet())) {
+          throw createConflict("another transaction has added rows to table \"%s\"", table.name());
+        }
+      }
+    }
+  }
+
   /** Like {@link KnownRelation}, with equal pinned columns too. Formats before 7 stored this. */
   record SameRelation(String name, @Nullable Long tableId, @Nullable View view)
       implements Precondition {
@@ -202,7 +232,7 @@ public sealed interface Precondition {
   record KnownReferences(long tableId, List<Long> keyIds) implements Precondition {
     public static KnownReferences of(CatalogState state, long tableId) {
       return new KnownReferences(
-          tableId, streamForeignKeys(state, tableId).map(KeyConstraint::id).sorted().toList());
+          tableId, streamForeignKeys(state, tableId).map(Constraint::id).sorted().toList());
     }
 
     @Override
@@ -210,7 +240,7 @@ public sealed interface Precondition {
       Set<Long> knownIds = Set.copyOf(keyIds);
       streamForeignKeys(state, tableId)
           .filter(key -> !knownIds.contains(key.id()))
-          .map(KeyConstraint::name)
+          .map(Constraint::name)
           .min(Comparator.naturalOrder())
           .ifPresent(
               name -> {
@@ -218,10 +248,10 @@ public sealed interface Precondition {
               });
     }
 
-    private static Stream<KeyConstraint> streamForeignKeys(CatalogState state, long tableId) {
+    private static Stream<Constraint> streamForeignKeys(CatalogState state, long tableId) {
       return Indexer.TABLES
           .findValues(state.tables(), IndexKey.Kind.REFERENCED_TABLE.createKey(tableId))
-          .flatMap(table -> table.getConstraints().keys().stream())
+          .flatMap(table -> table.getConstraints().entries().stream())
           .filter(key -> key.reference() != null && key.reference().tableId() == tableId);
     }
   }

@@ -124,6 +124,14 @@ public final class RestorePlan {
         .toList();
   }
 
+  public List<Long> listNewTableIds() {
+    return backup.tables().values().stream()
+        .map(Table::id)
+        .filter(newIds::containsKey)
+        .map(this::getNewId)
+        .toList();
+  }
+
   public long getNewId(long backupId) {
     return Objects.requireNonNull(newIds.get(backupId));
   }
@@ -189,7 +197,7 @@ public final class RestorePlan {
             table.layout(),
             table
                 .getConstraints()
-                .mapKeys(key -> key.mapReferencedTable(id -> newIds.getOrDefault(id, id)))));
+                .mapEntries(key -> key.mapReferencedTable(id -> newIds.getOrDefault(id, id)))));
   }
 
   private void addMaterialization(View query, boolean isPopulated) {

@@ -1,5 +1,6 @@
 package dev.trivet.catalog;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,12 +12,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The defaults, keys and column ids of a table.
+ * The defaults, constraints and column ids of a table.
  *
  * @param defaults by column name
  */
 public record TableConstraints(
-    Map<String, ColumnDefault> defaults, List<KeyConstraint> keys, ColumnIds columnIds) {
+    Map<String, ColumnDefault> defaults,
+    @JsonProperty("keys") List<Constraint> entries,
+    ColumnIds columnIds) {
   public static final TableConstraints NONE =
       new TableConstraints(Map.of(), List.of(), ColumnIds.INITIAL);
 
@@ -32,46 +35,54 @@ public record TableConstraints(
   public TableConstraints withDefault(String columnName, @Nullable ColumnDefault value) {
     Map<String, ColumnDefault> changed = new HashMap<>(defaults);
     changed.compute(columnName, (_, _) -> value);
-    return new TableConstraints(Map.copyOf(changed), keys, columnIds);
+    return new TableConstraints(Map.copyOf(changed), entries, columnIds);
   }
 
   public TableConstraints withColumnIds(ColumnIds newIds) {
-    return new TableConstraints(defaults, keys, newIds);
+    return new TableConstraints(defaults, entries, newIds);
   }
 
-  public Optional<KeyConstraint> findKey(String name) {
-    return keys.stream().filter(key -> key.name().equals(name)).findAny();
+  public Optional<Constraint> findEntry(String name) {
+    return entries.stream().filter(entry -> entry.name().equals(name)).findAny();
   }
 
-  public Optional<KeyConstraint> findPrimaryKey() {
-    return keys.stream().filter(key -> key.kind() == KeyConstraint.Kind.PRIMARY_KEY).findAny();
+  public Optional<Constraint> findEntry(long id) {
+    return entries.stream().filter(entry -> entry.id() == id).findAny();
   }
 
-  public TableConstraints addKey(KeyConstraint key) {
+  public boolean hasEnforcedEntry() {
+    return entries.stream().anyMatch(Constraint::isEnforced);
+  }
+
+  public Optional<Constraint> findPrimaryKey() {
+    return entries.stream().filter(entry -> entry.kind() == Constraint.Kind.PRIMARY_KEY).findAny();
+  }
+
+  public TableConstraints addEntry(Constraint entry) {
     return new TableConstraints(
-        defaults, Stream.concat(keys.stream(), Stream.of(key)).toList(), columnIds);
+        defaults, Stream.concat(entries.stream(), Stream.of(entry)).toList(), columnIds);
   }
 
-  public TableConstraints removeKeys(Predicate<KeyConstraint> isRemoved) {
+  public TableConstraints removeEntries(Predicate<Constraint> isRemoved) {
     return new TableConstraints(
-        defaults, keys.stream().filter(isRemoved.negate()).toList(), columnIds);
+        defaults, entries.stream().filter(isRemoved.negate()).toList(), columnIds);
   }
 
-  public TableConstraints mapKeys(UnaryOperator<KeyConstraint> mapper) {
-    return new TableConstraints(defaults, keys.stream().map(mapper).toList(), columnIds);
+  public TableConstraints mapEntries(UnaryOperator<Constraint> mapper) {
+    return new TableConstraints(defaults, entries.stream().map(mapper).toList(), columnIds);
   }
 
   boolean hasForeignKey() {
-    return !keys.isEmpty() && keys.stream().anyMatch(key -> key.reference() != null);
+    return !entries.isEmpty() && entries.stream().anyMatch(entry -> entry.reference() != null);
   }
 
   TableConstraints renameColumn(String name, String newName) {
     return withDefault(name, null)
         .withDefault(newName, defaults.get(name))
-        .mapKeys(key -> key.mapColumnNames(old -> old.equals(name) ? newName : old));
+        .mapEntries(entry -> entry.mapColumnNames(old -> old.equals(name) ? newName : old));
   }
 
   TableConstraints dropColumn(String name) {
-    return withDefault(name, null).removeKeys(key -> key.columnNames().contains(name));
+    return withDefault(name, null).removeEntries(entry -> entry.columnNames().contains(name));
   }
 }

@@ -36,7 +36,7 @@ public record View(
     Map<String, Integer> visibleColumnCounts,
     int systemVersion)
     implements StoredRelation {
-  public static final int CURRENT_SYSTEM_VERSION = 7;
+  public static final int CURRENT_SYSTEM_VERSION = 8;
 
   public static final int LAST_FORMAT_WITHOUT_IDS = 5;
 

@@ -1,7 +1,7 @@
 package dev.trivet.pgcatalog;
 
 import dev.trivet.catalog.CatalogObject;
-import dev.trivet.catalog.KeyConstraint;
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Privilege;
@@ -37,16 +37,25 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
                       describeRelation(view)
                           .setValue("view_definition", view.formatDefinition(source)));
       case "columns" -> streamVisibleRelations().flatMap(this::describeColumns);
-      case "table_constraints" -> streamVisibleKeys().map(this::describeKey);
+      case "table_constraints" -> streamVisibleConstraints().map(this::describeConstraint);
       case "key_column_usage" ->
-          streamVisibleKeys().flatMap(listed -> describeKeyColumns(listed, listed));
+          streamVisibleConstraints()
+              .filter(listed -> listed.constraint().condition() == null)
+              .flatMap(listed -> describeConstraintColumns(listed, listed));
+      case "check_constraints" ->
+          streamVisibleConstraints()
+              .filter(listed -> listed.constraint().condition() != null)
+              .map(
+                  listed ->
+                      describeConstraint(listed)
+                          .setValue("check_clause", listed.formatCondition()));
       case "constraint_column_usage" ->
-          ListedKey.streamKeys(objects)
+          ListedConstraint.streamConstraints(objects)
               .filter(listed -> isVisible(listed.getUniqueKey().table()))
-              .flatMap(listed -> describeKeyColumns(listed, listed.getUniqueKey()));
+              .flatMap(listed -> describeConstraintColumns(listed, listed.getUniqueKey()));
       case "referential_constraints" ->
-          streamVisibleKeys()
-              .filter(listed -> listed.key().reference() != null)
+          streamVisibleConstraints()
+              .filter(listed -> listed.constraint().reference() != null)
               .map(this::describeReference);
       case "table_privileges" ->
           streamRelations().flatMap(relation -> describeGrants(relation, true));
@@ -106,32 +115,34 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
                                     grant.privilege() == Privilege.SELECT ? "YES" : "NO")));
   }
 
-  private Stream<ListedKey> streamVisibleKeys() {
-    return ListedKey.streamKeys(objects).filter(listed -> isVisible(listed.table()));
+  private Stream<ListedConstraint> streamVisibleConstraints() {
+    return ListedConstraint.streamConstraints(objects).filter(listed -> isVisible(listed.table()));
   }
 
-  private CatalogRow describeKey(ListedKey listed) {
-    KeyConstraint key = listed.key();
+  private CatalogRow describeConstraint(ListedConstraint listed) {
+    Constraint key = listed.constraint();
+    String nullsDistinct = key.nullsNotDistinct() ? "NO" : "YES";
     return describeRelation(listed.relation())
         .setValue("constraint_catalog", source.getDatabaseName())
         .setValue("constraint_schema", listed.relation().schema())
         .setValue("constraint_name", key.name())
         .setValue("constraint_type", key.kind().formatKeyword())
-        .setValue(
-            "is_deferrable", key.timing() == KeyConstraint.Timing.NOT_DEFERRABLE ? "NO" : "YES")
+        .setValue("is_deferrable", key.timing() == Constraint.Timing.NOT_DEFERRABLE ? "NO" : "YES")
         .setValue(
             "initially_deferred",
-            key.timing() == KeyConstraint.Timing.INITIALLY_DEFERRED ? "YES" : "NO")
-        .setValue("nulls_distinct", key.kind() == KeyConstraint.Kind.UNIQUE ? "YES" : null);
+            key.timing() == Constraint.Timing.INITIALLY_DEFERRED ? "YES" : "NO")
+        .setValue("enforced", key.isEnforced() ? "YES" : "NO")
+        .setValue("nulls_distinct", key.kind() == Constraint.Kind.UNIQUE ? nullsDistinct : null);
   }
 
   /** Returns a row of {@code constraint} for each column of {@code owner}. */
-  private Stream<CatalogRow> describeKeyColumns(ListedKey constraint, ListedKey owner) {
-    KeyConstraint key = owner.key();
+  private Stream<CatalogRow> describeConstraintColumns(
+      ListedConstraint constraint, ListedConstraint owner) {
+    Constraint key = owner.constraint();
     return IntStream.range(0, key.columnNames().size())
         .mapToObj(
             index ->
-                describeKey(constraint)
+                describeConstraint(constraint)
                     .setValue("table_schema", owner.relation().schema())
                     .setValue("table_name", owner.relation().name())
                     .setValue("column_name", key.columnNames().get(index))
@@ -143,13 +154,13 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
                             : key.reference().keyPositions().get(index) + 1));
   }
 
-  private CatalogRow describeReference(ListedKey listed) {
-    KeyConstraint.Rules rules = Objects.requireNonNull(listed.key().reference()).rules();
-    ListedKey unique = listed.getUniqueKey();
-    return describeKey(listed)
+  private CatalogRow describeReference(ListedConstraint listed) {
+    Constraint.Rules rules = Objects.requireNonNull(listed.constraint().reference()).rules();
+    ListedConstraint unique = listed.getUniqueKey();
+    return describeConstraint(listed)
         .setValue("unique_constraint_catalog", source.getDatabaseName())
         .setValue("unique_constraint_schema", unique.relation().schema())
-        .setValue("unique_constraint_name", unique.key().name())
+        .setValue("unique_constraint_name", unique.constraint().name())
         .setValue("match_option", rules.matchesFully() ? "FULL" : "NONE")
         .setValue("update_rule", rules.onUpdate().formatKeyword())
         .setValue("delete_rule", rules.onDelete().formatKeyword());

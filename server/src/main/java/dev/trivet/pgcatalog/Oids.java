@@ -42,7 +42,8 @@ final class Oids {
     state.tables().values().stream()
         .flatMap(
             table ->
-                table.getConstraints().keys().stream().map(key -> combineIds(table.id(), key.id())))
+                table.getConstraints().entries().stream()
+                    .map(key -> combineIds(table.id(), key.id())))
         .sorted()
         .flatMap(id -> Stream.of(id, id + 1))
         .forEach(id -> oidsById.computeIfAbsent(id, _ -> allocateOid(id, usedOids)));

@@ -2,8 +2,8 @@ package dev.trivet.pgcatalog;
 
 import dev.trivet.catalog.Acl;
 import dev.trivet.catalog.CatalogObject;
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.DefaultAcl;
-import dev.trivet.catalog.KeyConstraint;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.ObjectProperties;
@@ -35,12 +35,13 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
       case "pg_attribute" ->
           Stream.concat(
                   objects.streamRelations(),
-                  ListedKey.streamIndexes(objects).map(ListedKey::getIndex))
+                  ListedConstraint.streamIndexes(objects).map(ListedConstraint::getIndex))
               .flatMap(PgCatalogRows::describeAttributes);
       case "pg_attrdef" -> objects.streamRelations().flatMap(PgCatalogRows::describeDefaults);
-      case "pg_constraint" -> ListedKey.streamKeys(objects).map(ListedKey::describeConstraint);
+      case "pg_constraint" ->
+          ListedConstraint.streamConstraints(objects).map(ListedConstraint::describeConstraint);
       case "pg_index", "pg_indexes" ->
-          ListedKey.streamIndexes(objects).map(ListedKey::describeIndex);
+          ListedConstraint.streamIndexes(objects).map(ListedConstraint::describeIndex);
       case "pg_type" -> Arrays.stream(PgType.values()).map(PgCatalogRows::describeType);
       case "pg_database" ->
           Stream.of(
@@ -106,13 +107,13 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
   private Stream<CatalogRow> describeClasses() {
     Set<Long> linkedIds = new HashSet<>();
     for (Table table : objects.getState().tables().values()) {
-      for (KeyConstraint key : table.getConstraints().keys()) {
+      for (Constraint key : table.getConstraints().entries()) {
         if (key.reference() != null) {
           Collections.addAll(linkedIds, table.id(), key.reference().tableId());
         }
       }
     }
-    Predicate<ListedKey> isIndexVisible = ListedKey.createVisibilityTest(objects);
+    Predicate<ListedConstraint> isIndexVisible = ListedConstraint.createVisibilityTest(objects);
     return Stream.concat(
         objects
             .streamRelations()
@@ -123,7 +124,7 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
                             "relhastriggers",
                             relation.stored() != null
                                 && linkedIds.contains(relation.stored().id()))),
-        ListedKey.streamIndexes(objects)
+        ListedConstraint.streamIndexes(objects)
             .map(
                 listed ->
                     describeClass(listed.getIndex())
@@ -169,6 +170,11 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
             })
         .setValue("relispopulated", relation.isPopulated())
         .setValue("relhasindex", relation.hasIndex())
+        .setValue(
+            "relchecks",
+            relation.getConstraints().entries().stream()
+                .filter(entry -> entry.condition() != null)
+                .count())
         .setValue("relnatts", relation.columnCount());
   }
 

@@ -150,12 +150,13 @@ final class PrivilegeAnswers {
 
   private Target resolveTarget(QualifiedName name) {
     return (function.getKind() == ObjectKind.TABLE && resolver.findRelation(name).isEmpty()
-            ? ListedKey.findIndex(objects, resolver, name).map(PrivilegeAnswers::createIndexTarget)
+            ? ListedConstraint.findIndex(objects, resolver, name)
+                .map(PrivilegeAnswers::createIndexTarget)
             : Optional.<Target>empty())
         .orElseGet(() -> createTarget(resolver.getObject(function.getKind(), name)));
   }
 
-  private static Target createIndexTarget(ListedKey listed) {
+  private static Target createIndexTarget(ListedConstraint listed) {
     return new Target(listed.getIndex().oid(), List.of(), listed.table(), true);
   }
 
@@ -179,7 +180,7 @@ final class PrivilegeAnswers {
                       relation ->
                           new Target(
                               relation.oid(), objects.listNames(relation), relation.stored())),
-              ListedKey.streamIndexes(objects).map(PrivilegeAnswers::createIndexTarget));
+              ListedConstraint.streamIndexes(objects).map(PrivilegeAnswers::createIndexTarget));
       case PG_HAS_ROLE -> objects.streamRoles().map(this::createTarget);
     };
   }

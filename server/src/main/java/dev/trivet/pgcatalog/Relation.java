@@ -1,5 +1,6 @@
 package dev.trivet.pgcatalog;
 
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
@@ -57,6 +58,6 @@ record Relation(
   }
 
   boolean hasIndex() {
-    return getConstraints().keys().stream().anyMatch(key -> key.reference() == null);
+    return getConstraints().entries().stream().anyMatch(Constraint::isUniqueKey);
   }
 }

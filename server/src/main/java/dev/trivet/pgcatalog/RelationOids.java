@@ -66,8 +66,8 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
                 listKeys(relation).forEach(key -> oidsByKey.merge(key, relation.oid(), Math::min)));
     // A table or view takes precedence over an index, and an ambiguous key denotes no index.
     Map<String, Set<Integer>> indexOidsByKey = new HashMap<>();
-    Predicate<ListedKey> isIndexVisible = ListedKey.createVisibilityTest(objects);
-    for (ListedKey listed : ListedKey.streamIndexes(objects).toList()) {
+    Predicate<ListedConstraint> isIndexVisible = ListedConstraint.createVisibilityTest(objects);
+    for (ListedConstraint listed : ListedConstraint.streamIndexes(objects).toList()) {
       Relation index = listed.getIndex();
       List<String> keys = listKeys(index);
       if (isIndexVisible.test(listed)) {
@@ -109,14 +109,14 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
         .map(relation -> formatName(relation, objects.isVisible(relation)))
         .or(
             () ->
-                ListedKey.streamIndexes(objects)
+                ListedConstraint.streamIndexes(objects)
                     .filter(listed -> hasOid.test(listed.getIndex()))
                     .findAny()
                     .map(
                         listed ->
                             formatName(
                                 listed.getIndex(),
-                                ListedKey.createVisibilityTest(objects).test(listed))));
+                                ListedConstraint.createVisibilityTest(objects).test(listed))));
   }
 
   private static String formatName(Relation relation, boolean isVisible) {
@@ -137,7 +137,7 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
             .map(relation -> objects.getOid(relation.id()))
             .or(
                 () ->
-                    ListedKey.findIndex(objects, resolver, name)
+                    ListedConstraint.findIndex(objects, resolver, name)
                         .map(listed -> listed.getIndex().oid()));
     // Clients name tables of PostgreSQL's catalog that this one lacks.
     return oid.isEmpty() && requiresRelation && !isPostgresRelation(name)

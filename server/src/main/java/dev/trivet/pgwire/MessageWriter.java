@@ -3,6 +3,7 @@ package dev.trivet.pgwire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.ErrorDetail;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.ValueCodec;
@@ -109,6 +110,14 @@ final class MessageWriter implements Client {
     List<String> fields = new ArrayList<>();
     if (error instanceof SqlException located && located.getPosition() > 0) {
       fields.add("P" + located.getPosition());
+    }
+    if (error.getDetail() instanceof ErrorDetail.ConstraintViolation violation) {
+      if (violation.rowDescription() != null) {
+        fields.add("D" + violation.rowDescription());
+      }
+      fields.add("s" + violation.schemaName());
+      fields.add("t" + violation.tableName());
+      fields.add("n" + violation.constraintName());
     }
     if (error instanceof StaleStatementException) {
       // Drivers prepare the statement again only if the error names this routine of PostgreSQL.

@@ -113,6 +113,10 @@ public final class OpenLoad implements ResultLoad, AutoCloseable {
     return earlySeal == null && load.getTarget().tableId() == tableId && label.equals(otherLabel);
   }
 
+  boolean hasEnforcedConstraints() {
+    return transaction.hasEnforcedConstraints(load.getTarget().tableId());
+  }
+
   public void writeRows(Batch batch) {
     replaceFailedReplicas();
     hasCoordinatorRows = true;

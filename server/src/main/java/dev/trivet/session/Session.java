@@ -209,8 +209,10 @@ public final class Session implements AutoCloseable {
         runLogged(record, state.transaction()::commit);
         uncommittedRecords.finishRecords(null);
         record.finish(null);
+      } else if (state.transaction().needsEarlyValidation()) {
+        runCancellable(state.transaction()::endRequest);
       } else {
-        commitUnlessInBlock();
+        state.transaction().endRequest();
       }
     } finally {
       usedTime = Duration.ZERO;
@@ -390,7 +392,7 @@ public final class Session implements AutoCloseable {
       }
     }
     if (isLast) {
-      commitUnlessInBlock();
+      state.transaction().endRequest();
     }
     return new Completion(
         result.getCompletionTag(rowCount),
@@ -495,11 +497,5 @@ public final class Session implements AutoCloseable {
   private long sendRows(RowCursor rows, RowFormat format, long rowLimit) {
     return rows.transferRows(
         rowLimit, state.accessLease().guardSender(batch -> state.client().sendRows(format, batch)));
-  }
-
-  private void commitUnlessInBlock() {
-    if (getTransactionStatus() == TransactionStatus.IDLE) {
-      state.transaction().commit();
-    }
   }
 }

@@ -157,6 +157,14 @@ public final class StatementContext implements DefinitionContext, AutoCloseable 
         .copyContext(state, AccessControl.createUnrestricted(state));
   }
 
+  /** Like {@link #createInternal}, with the session's role, which an expression may read. */
+  public static StatementContext createForRole(SessionState session, CatalogState state) {
+    return new StatementContext(session, Parameters.NONE)
+        .copyContext(
+            state,
+            session.createAccess(state, session.settings().getValue(SettingDefinitions.ROLE)));
+  }
+
   private StatementContext copyContext(CatalogState state, AccessControl newAccess) {
     StatementContext copy = new StatementContext(session, parameters, workingMemory, pastTables);
     copy.snapshot = new CatalogSnapshot(state, () -> {});

@@ -7,6 +7,7 @@ import static dev.trivet.session.setting.SettingDefinitions.READ_ONLY;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.coordinator.transaction.ConstraintQueries;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.coordinator.transaction.Transactions;
 import dev.trivet.execution.MemoryReservation;
@@ -45,11 +46,18 @@ public final class TransactionState {
     @Nullable TrivetException savepointError;
     int writeCount;
     long statementCount;
+    int earlyValidationCount;
 
     Open(Settings.State initialSettings) {
       this.initialSettings = initialSettings;
     }
   }
+
+  /**
+   * How often a transaction finishes its open load to validate it. Each time costs a load, which a
+   * client that sends many rows with one request for each could not afford.
+   */
+  private static final int MAX_EARLY_VALIDATION_COUNT = 16;
 
   private final Transactions transactions;
   private final Settings settings;
@@ -60,6 +68,7 @@ public final class TransactionState {
   private final MemoryReservation savepointMemory;
   private TransactionStatus status = TransactionStatus.IDLE;
   private volatile @Nullable Open open;
+  private @Nullable ConstraintQueries constraintQueries;
 
   TransactionState(
       Transactions transactions,
@@ -80,6 +89,10 @@ public final class TransactionState {
   /** Returns whether {@code setting} describes the current transaction, and ends with it. */
   public static boolean isCharacteristic(Setting setting) {
     return setting.equals(ISOLATION) || setting.equals(READ_ONLY);
+  }
+
+  public void setConstraintQueries(ConstraintQueries queries) {
+    constraintQueries = queries;
   }
 
   public TransactionStatus getStatus() {
@@ -127,7 +140,7 @@ public final class TransactionState {
   public Transaction getTransaction() {
     Open current = getOpen();
     if (current.transaction == null) {
-      current.transaction = transactions.begin(isRepeatableRead());
+      current.transaction = transactions.begin(isRepeatableRead(), constraintQueries);
     }
     current.transaction.includeConcurrentRows(
         status == TransactionStatus.IDLE && current.statementCount == 1);
@@ -180,6 +193,29 @@ public final class TransactionState {
         open.openLoad = null;
         load.finish();
       }
+    }
+  }
+
+  /** Throws if the finished loads violate a constraint that is not deferred. */
+  public void validateConstraints() {
+    findTransaction().ifPresent(Transaction::validateConstraints);
+  }
+
+  /** Returns whether the block's open load is to be validated before the client's next request. */
+  boolean needsEarlyValidation() {
+    return status == TransactionStatus.IN_BLOCK
+        && getOpen().earlyValidationCount < MAX_EARLY_VALIDATION_COUNT
+        && findOpenLoad().filter(OpenLoad::hasEnforcedConstraints).isPresent();
+  }
+
+  /** Ends a client's request: commits outside a block, and otherwise reports rejected rows. */
+  void endRequest() {
+    if (status == TransactionStatus.IDLE) {
+      commit();
+    } else if (needsEarlyValidation()) {
+      getOpen().earlyValidationCount++;
+      finishOpenLoad();
+      validateConstraints();
     }
   }
 

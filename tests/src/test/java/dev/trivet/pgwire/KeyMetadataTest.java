@@ -22,12 +22,13 @@ class KeyMetadataTest extends SqlClientTestBase {
         FOREIGN KEY (x, y) REFERENCES keyed.parent (a, b) ON DELETE CASCADE)""";
 
   @Test
-  void keysAreNotEnforcedAndChangeNoAnswer() throws SQLException {
+  void unenforcedKeysChangeNoAnswer() throws SQLException {
     try (Statement statement = client.connection().createStatement()) {
       statement.execute(
-          "CREATE TABLE unenforced (id int PRIMARY KEY, boss int REFERENCES unenforced ON DELETE CASCADE)");
+          "CREATE TABLE unenforced (id int PRIMARY KEY NOT ENFORCED, boss int REFERENCES unenforced ON DELETE CASCADE)");
       assertThat((Throwable) statement.getWarnings())
-          .hasMessage("PRIMARY KEY constraint \"unenforced_pkey\" is recorded but not enforced");
+          .hasMessage(
+              "FOREIGN KEY constraint \"unenforced_boss_fkey\" is recorded but not enforced");
     }
     client.execute(
         "INSERT INTO unenforced VALUES (1, 1), (1, 9), (2, 3), (3, NULL); DELETE FROM unenforced WHERE id = 3");

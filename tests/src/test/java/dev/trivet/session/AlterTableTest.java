@@ -153,7 +153,7 @@ class AlterTableTest extends SqlClientTestBase {
           """
           ADD id int; 42701
           ADD extra int NOT NULL; 23502
-          ADD extra int DEFAULT 1 CHECK (extra > 0); 0A000
+          ADD extra int DEFAULT 1 CHECK (extra > 1); 23514
           ADD extra int DEFAULT 1, ALTER note TYPE int USING note::int; 22P02
           SET DISTRIBUTED BY (missing); 42703
           DROP missing; 42703

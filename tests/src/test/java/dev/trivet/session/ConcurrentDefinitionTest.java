@@ -37,7 +37,7 @@ class ConcurrentDefinitionTest extends SqlClientTestBase {
         """
         SET search_path = @missing, @a, @b;
         CREATE TABLE @a.orders AS SELECT 1 AS id, 5 AS price; CREATE TABLE @b.orders AS SELECT 2 AS id, 6 AS price;
-        CREATE TABLE @b.archive (id int PRIMARY KEY, price int); CREATE VIEW @b.order_view AS SELECT id FROM orders\
+        CREATE TABLE @b.archive (id int PRIMARY KEY NOT ENFORCED, price int); CREATE VIEW @b.order_view AS SELECT id FROM orders\
         """);
   }
 

@@ -29,6 +29,7 @@ import org.postgresql.hostchooser.HostChooserFactory;
 import org.postgresql.hostchooser.HostRequirement;
 import org.postgresql.util.HostSpec;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
 
 /** A libpq connection URL, which may list several hosts, in the form that pgjdbc takes. */
 public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
@@ -225,17 +226,19 @@ public record SqlUrl(String jdbcUrl, Map<String, String> properties) {
     return String.valueOf(error.getSQLState()).startsWith("08");
   }
 
-  /** Returns a JDBC error with its SQLSTATE and the server's own message. */
+  /** Returns a JDBC error with its SQLSTATE and the server's own message and detail. */
   public static TrivetException translateError(SQLException error) {
     SqlState state =
         Arrays.stream(SqlState.values())
             .filter(candidate -> candidate.getCode().equals(error.getSQLState()))
             .findAny()
             .orElse(SqlState.CONNECTION_FAILURE);
-    String message =
-        error instanceof PSQLException reported && reported.getServerErrorMessage() != null
-            ? reported.getServerErrorMessage().getMessage()
-            : error.getMessage();
-    return new TrivetException(state, String.valueOf(message), error);
+    ServerErrorMessage report =
+        error instanceof PSQLException reported ? reported.getServerErrorMessage() : null;
+    if (report == null) {
+      return new TrivetException(state, String.valueOf(error.getMessage()), error);
+    }
+    String detail = report.getDetail() == null ? "" : ": " + report.getDetail();
+    return new TrivetException(state, report.getMessage() + detail, error);
   }
 }

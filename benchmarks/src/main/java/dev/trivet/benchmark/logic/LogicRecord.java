@@ -60,7 +60,7 @@ record LogicRecord(List<String> header, String sql, List<String> expected) {
     boolean expectsError = header.get(1).equals("error");
     try (Statement statement = connection.createStatement()) {
       if (!isQuery()) {
-        // Trivet refuses keys, which it cannot enforce. No expected result depends on one.
+        // Trivet refuses unique indexes. No expected result depends on a key.
         statement.execute(sql.replace(" PRIMARY KEY", "").replace("UNIQUE INDEX", "INDEX"));
         return expectsError ? Optional.of("expected an error") : Optional.empty();
       }

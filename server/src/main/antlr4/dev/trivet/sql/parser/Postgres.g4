@@ -126,26 +126,29 @@ temporary: ('global' | 'local')? ('temp' | 'temporary');
 onCommit: 'on' 'commit' ('preserve' 'rows' | delete='delete' 'rows' | drop='drop');
 ifExists: 'if' 'exists';
 ifNotExists: 'if' 'not' 'exists';
-columnDefinition: identifier typeName (('constraint' identifier)? columnOption | columnKey | collation)*;
+columnDefinition: identifier typeName (('constraint' identifier)? columnOption | columnConstraint | collation)*;
 columnOption: not='not'? 'null' | 'default' expression;
-tableElement: columnDefinition | tableKey | 'like' qualifiedName likeOption*;
+tableElement: columnDefinition | tableConstraint | 'like' qualifiedName likeOption*;
 indexItem
   : expression (operatorClass=qualifiedName indexOptions?)? ('asc' | 'desc')?
     ('nulls' ('first' | 'last'))?
   ;
 indexOptions: '(' label ('=' optionValue)? (',' label ('=' optionValue)?)* ')';
 likeOption: (including='including' | 'excluding') label;
-columnKey: ('constraint' identifier)? (isPrimary='primary' 'key' | 'unique' | reference) keyOption*;
+columnConstraint: ('constraint' identifier)? (uniqueKey | check | reference) constraintOption*;
 
-tableKey
+tableConstraint
   : ('constraint' identifier)?
-    ((isPrimary='primary' 'key' | 'unique') nameList | 'foreign' 'key' nameList reference) keyOption*
+    (uniqueKey nameList | check | 'foreign' 'key' nameList reference) constraintOption*
   ;
+
+uniqueKey: isPrimary='primary' 'key' | 'unique' ('nulls' not='not'? 'distinct')?;
+check: 'check' '(' expression ')' ('no' 'inherit')?;
 
 reference: 'references' qualifiedName nameList? ('match' (full='full' | 'simple'))? keyTrigger*;
 keyTrigger: 'on' (delete='delete' | 'update') keyAction;
 keyAction: 'no' 'action' | 'restrict' | 'cascade' | 'set' ('null' | 'default');
-keyOption: 'not'? 'deferrable' | 'initially' ('deferred' | 'immediate') | 'not' ('valid' | 'enforced');
+constraintOption: 'not'? ('deferrable' | 'enforced') | 'initially' ('deferred' | 'immediate') | 'not' 'valid';
 
 renaming
   : 'rename' (('column' | constraint='constraint')? oldName=identifier)? 'to' newName=identifier
@@ -155,7 +158,9 @@ alteration
   : 'add' 'column'? ifNotExists? columnDefinition                                 #addColumn
   | 'drop' ('column' | constraint='constraint')? ifExists? identifier
     (cascade='cascade' | 'restrict')?                                             #dropElement
-  | 'add' tableKey                                                                #addKey
+  | 'add' tableConstraint                                                         #addConstraint
+  | ('validate' 'constraint' identifier
+      | 'alter' 'constraint' identifier not='not'? 'enforced')                    #setEnforced
   | 'alter' 'column'? identifier ('set' 'default' expression | 'drop' 'default')  #setDefault
   | 'alter' 'column'? identifier (set='set' | 'drop') 'not' 'null'                #setNotNull
   | 'alter' 'column'? identifier ('set' 'data')? 'type' typeName collation?
@@ -432,7 +437,7 @@ unreservedKeyword
   | 'zone'
   | 'admin' | 'comment' | 'database' | 'grant' | 'granted' | 'option' | 'owned' | 'owner'
   | 'privileges' | 'reassign' | 'revoke' | 'schemas' | 'tables'
-  | 'concurrently' | 'recursive' | 'refresh'
+  | 'concurrently' | 'inherit' | 'recursive' | 'refresh' | 'validate'
   | 'global' | 'preserve' | 'temp' | 'temporary'
   | 'of' | 'system' | 'system_time' | 'undrop'
   | 'do' | 'matched' | 'merge' | 'nothing'

@@ -22,7 +22,7 @@ import tools.jackson.databind.util.ByteBufferBackedOutputStream;
  */
 public final class StoredFormat {
   /** Increase it with any change to a record that an entry or a snapshot contains. */
-  private static final int VERSION = 7;
+  private static final int VERSION = 8;
 
   /** Later versions only add changes, and components that may be absent. */
   private static final int OLDEST_VERSION = 1;

@@ -1,9 +1,6 @@
 package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.Change;
-import dev.trivet.catalog.ObjectIds;
-import dev.trivet.catalog.Table;
-import dev.trivet.storage.table.TableLayout;
 import java.util.List;
 
 /**
@@ -11,20 +8,12 @@ import java.util.List;
  * that the leader, which aborts the loads of a dead coordinator, also discards those.
  */
 final class MultipartCommit {
-  private static final Table NO_TABLE =
-      Table.createEmpty(
-          ObjectIds.NONE,
-          "",
-          TableLayout.of(List.of(), TableLayout.Distribution.RANDOM, List.of()));
 
   private MultipartCommit() {}
 
   /** Returns the version at which {@code changes} have taken effect. */
   static long commitChanges(Transactions transactions, List<Change> changes) {
-    long loadId =
-        transactions
-            .registerLoad(NO_TABLE, null, /* compaction= */ true, /* deletion= */ false)
-            .loadId();
+    long loadId = transactions.registerHiddenLoad(null).loadId();
     try {
       return transactions.getCatalog().commitInParts(changes, loadId);
     } finally {

@@ -54,7 +54,8 @@ public final class ObjectChanges {
   }
 
   /** Follows the restore's loads, so that those do not carry the labels in their snapshots. */
-  public void restoreLabels(RestorePlan plan) {
+  public void finishRestore(RestorePlan plan) {
+    transaction.acceptRestoredTables(plan.listNewTableIds());
     transaction.stageChanges(plan.createLabelChanges());
     transaction.stageChanges(plan.createOriginChanges());
   }

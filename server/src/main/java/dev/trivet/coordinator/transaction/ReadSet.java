@@ -2,7 +2,7 @@ package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
-import dev.trivet.catalog.KeyConstraint;
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.Precondition;
@@ -300,9 +300,9 @@ final class ReadSet {
 
   /** Requires the tables to which the table's foreign keys refer, unless those are committed. */
   void requireReferencedTables(long tableId, TableConstraints constraints) {
-    List<KeyConstraint> committedKeys =
-        findTable(tableId).map(table -> table.getConstraints().keys()).orElse(List.of());
-    for (KeyConstraint key : constraints.keys()) {
+    List<Constraint> committedKeys =
+        findTable(tableId).map(table -> table.getConstraints().entries()).orElse(List.of());
+    for (Constraint key : constraints.entries()) {
       if (key.reference() != null && !committedKeys.contains(key)) {
         findCommittedKey(key.reference().tableId()).ifPresent(this::requireRelation);
       }

@@ -90,7 +90,9 @@ public final class RowChange {
               updateLoad = finished;
               updateStatistics = statistics;
               transaction.stageLoad(
-                  finished, statistics.selectColumns(layout.getTypes(), tableColumns));
+                  finished,
+                  statistics.selectColumns(layout.getTypes(), tableColumns),
+                  /* isCopy= */ false);
             }));
   }
 

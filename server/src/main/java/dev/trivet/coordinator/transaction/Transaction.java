@@ -9,6 +9,7 @@ import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.ObjectProperties;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Precondition;
+import dev.trivet.catalog.Precondition.NoAddedRows;
 import dev.trivet.catalog.RelationKeys;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
@@ -41,13 +42,21 @@ import org.jspecify.annotations.Nullable;
 public final class Transaction implements AutoCloseable {
   private record GroupKey(long tableId, @Nullable String label) {}
 
-  /** {@code hasNewDeletions} is whether the preconditions of a {@link RowChange} have advanced. */
+  /**
+   * {@code hasNewDeletions} is whether the preconditions of a {@link RowChange} have advanced.
+   * {@code validatedRows} are those of the {@link ConstraintValidator}.
+   */
   private record CommitCheck(
-      Placement placement, Change preconditions, boolean hasNewDeletions, boolean hasNewLabels) {}
+      Placement placement,
+      Change preconditions,
+      List<NoAddedRows> validatedRows,
+      boolean hasNewDeletions,
+      boolean hasNewLabels) {}
 
   private final Transactions transactions;
   private final Catalog catalog;
   private final boolean repeatableRead;
+  private final ConstraintValidator validator;
 
   /** Suppliers, because a group grows, and its replicas can change, until the commit. */
   private final List<Supplier<Change>> stagedChanges = new ArrayList<>();
@@ -67,15 +76,33 @@ public final class Transaction implements AutoCloseable {
   private boolean commitsInParts;
   private boolean ended;
 
-  Transaction(Transactions transactions, boolean repeatableRead) {
+  Transaction(
+      Transactions transactions, boolean repeatableRead, @Nullable ConstraintQueries queries) {
     this.transactions = transactions;
     this.repeatableRead = repeatableRead;
     catalog = transactions.getCatalog();
+    validator = new ConstraintValidator(queries, transactions.getClock());
   }
 
-  /** Begins a statement, and returns its snapshot, with this transaction's writes. */
+  /**
+   * Begins a statement, and returns its snapshot, with this transaction's writes. It satisfies
+   * every constraint that is not deferred, so this throws if another transaction has committed a
+   * key of this one.
+   */
   public CatalogSnapshot openSnapshot() {
-    return openSnapshot(readSet::beginStatement);
+    return openSnapshot(readSet::beginStatement, /* validatesRows= */ true);
+  }
+
+  /** Ends a statement that may have written. Throws if its rows violate a constraint. */
+  public void validateConstraints() {
+    if (!ended && validator.hasUnvalidatedChanges(readSet.getStatementState())) {
+      openSnapshot(_ -> {}, /* validatesRows= */ true).close();
+    }
+  }
+
+  /** Returns whether new rows of the table must satisfy a key or a CHECK. */
+  public boolean hasEnforcedConstraints(long tableId) {
+    return validator.hasConstraints(tableId, readSet.getStatementState());
   }
 
   /** Returns a snapshot that also has the current statement's writes, and begins no statement. */
@@ -84,6 +111,11 @@ public final class Transaction implements AutoCloseable {
   }
 
   private CatalogSnapshot openSnapshot(Consumer<CatalogState> onCommittedState) {
+    return openSnapshot(onCommittedState, /* validatesRows= */ false);
+  }
+
+  private CatalogSnapshot openSnapshot(
+      Consumer<CatalogState> onCommittedState, boolean validatesRows) {
     checkOpen();
     if (repeatableRead && firstSnapshot == null) {
       firstSnapshot = catalog.openSnapshot();
@@ -94,10 +126,14 @@ public final class Transaction implements AutoCloseable {
       onCommittedState.accept(base.getState());
       readSet.checkDefinitions(base.getState());
       checkRowChanges(base);
-      return stagedChanges.isEmpty()
-          ? base
-          : base.withState(
-              base.getState().applyChanges(getChanges(readSet.createChange())), base::close);
+      if (stagedChanges.isEmpty()) {
+        return base;
+      }
+      CatalogState staged = base.getState().applyChanges(getChanges(readSet.createChange()));
+      if (validatesRows) {
+        var _ = validator.validateRows(base.getState(), staged, /* includesDeferred= */ false);
+      }
+      return base.withState(staged, base::close);
     } catch (RuntimeException e) {
       base.close();
       throw e;
@@ -268,7 +304,12 @@ public final class Transaction implements AutoCloseable {
       }
       StoredColumns columns = label == null ? StoredColumns.IDENTITY : StoredColumns.LABELED;
       return startLoad(
-          new LoadDefinition(snapshot.getTable(tableId), label, false, columns, this::stageLoad),
+          new LoadDefinition(
+              snapshot.getTable(tableId),
+              label,
+              false,
+              columns,
+              (load, statistics) -> stageLoad(load, statistics, /* isCopy= */ false)),
           snapshot);
     }
   }
@@ -288,10 +329,20 @@ public final class Transaction implements AutoCloseable {
             false,
             StoredColumns.ofStoredLabels(layout),
             (load, statistics) ->
-                stageLoad(load, statistics.selectColumns(layout.getTypes(), tableColumns)));
+                stageLoad(
+                    load,
+                    statistics.selectColumns(layout.getTypes(), tableColumns),
+                    /* isCopy= */ true));
     // A snapshot with the staged changes would apply those of all earlier tables again.
     try (CatalogSnapshot snapshot = transactions.openStatementSnapshot(firstSnapshot)) {
       return startLoad(definition, snapshot);
+    }
+  }
+
+  /** Exempts the staged rows of restored tables from validation: their backup had passed it. */
+  void acceptRestoredTables(List<Long> tableIds) {
+    try (CatalogSnapshot staged = openStagedSnapshot()) {
+      tableIds.stream().map(staged::getTable).forEach(validator::recordRestoredTable);
     }
   }
 
@@ -431,7 +482,11 @@ public final class Transaction implements AutoCloseable {
               this::getStagedState,
               transactions.getMembership().getWorkers());
         }
-        long version = commitEntry();
+        long version;
+        try (CommitQueue queue = new CommitQueue(transactions, validator.getTableIds())) {
+          version = commitEntry(queue);
+          queue.recordCommit();
+        }
         transactions.recordCommit(
             version,
             loads.stream().filter(Load::isStaged).flatMap(Load::streamHolderIds),
@@ -472,12 +527,17 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
-   * Repeats if the placement or a grant changes, or other rows are deleted, between the checks and
-   * the entry.
+   * Repeats if the placement or a grant changes, other rows are deleted, or rows are added to a
+   * validated table, between the checks and the entry.
    */
-  private long commitEntry() {
+  private long commitEntry(CommitQueue queue) {
     CommitCheck check = checkLatestState();
+    if (queue.hasPredecessor()) {
+      queue.awaitPredecessors(validator.getLongestMillis());
+      check = checkLatestState();
+    }
     while (true) {
+      List<NoAddedRows> validatedRows = check.validatedRows;
       Placement placement = check.placement;
       Change preconditions = check.preconditions;
       List<Change> entry = new ArrayList<>(labelChanges);
@@ -488,6 +548,10 @@ public final class Transaction implements AutoCloseable {
         }
       }
       entry.add(new Change.RequireEpoch(placement.epoch()));
+      if (!validatedRows.isEmpty()) {
+        entry.add(new Change.Require(List.copyOf(validatedRows)));
+      }
+      entry.addAll(queue.createReleaseChanges());
       entry.addAll(getChanges(preconditions));
       // A restore cannot be split, and deletions with one group of loads take linear time.
       if (!commitsInParts && (!definitionChanges.isEmpty() || groups.size() > 1)) {
@@ -503,8 +567,13 @@ public final class Transaction implements AutoCloseable {
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
           throw e;
         }
+        boolean hasChangedRows = hasChangedRows(validatedRows);
+        if (hasChangedRows) {
+          queue.awaitPredecessors(validator.getLongestMillis());
+        }
         check = checkLatestState();
-        if (check.placement.epoch() == placement.epoch()
+        if (!hasChangedRows
+            && check.placement.epoch() == placement.epoch()
             && check.preconditions.equals(preconditions)
             && !check.hasNewDeletions
             && !check.hasNewLabels) {
@@ -516,6 +585,12 @@ public final class Transaction implements AutoCloseable {
 
   private CatalogState getStagedState() {
     return catalog.getLocalState().applyChanges(getChanges(new Change.Require(List.of())));
+  }
+
+  private boolean hasChangedRows(List<NoAddedRows> validatedRows) {
+    try (CatalogSnapshot latest = catalog.openSnapshot()) {
+      return validatedRows.stream().anyMatch(rows -> rows.hasChangedRows(latest.getState()));
+    }
   }
 
   private boolean removesLoads() {
@@ -533,25 +608,39 @@ public final class Transaction implements AutoCloseable {
       snapshot.checkNotBehind();
       List<Change.VerifyLabel> previousChanges = labelChanges;
       labelChanges = labeledLoads.createChanges(snapshot.getState());
-      CommitCheck check =
-          new CommitCheck(
-              snapshot.getPlacement(),
-              getReadSet().createStoredChange(snapshot.getState()),
-              checkRowChanges(snapshot),
-              !labelChanges.equals(previousChanges));
-      checkRepeatedDefinitions(snapshot.getState(), check.preconditions);
-      return check;
+      Change preconditions = getReadSet().createStoredChange(snapshot.getState());
+      boolean hasNewDeletions = checkRowChanges(snapshot);
+      checkRepeatedDefinitions(snapshot.getState(), preconditions);
+      return new CommitCheck(
+          snapshot.getPlacement(),
+          preconditions,
+          validateFinalRows(snapshot.getState(), preconditions),
+          hasNewDeletions,
+          !labelChanges.equals(previousChanges));
     }
+  }
+
+  private List<NoAddedRows> validateFinalRows(CatalogState committed, Change preconditions) {
+    return validator.hasConstraints(committed)
+        ? validator.validateRows(
+            committed, previewCommit(committed, preconditions), /* includesDeferred= */ true)
+        : List.of();
+  }
+
+  /** Returns the state that the entry would produce, which lacks the loads of committed labels. */
+  private CatalogState previewCommit(CatalogState committed, Change preconditions) {
+    List<Change> changes = new ArrayList<>(labelChanges);
+    changes.addAll(getChanges(preconditions));
+    return committed.applyChanges(changes);
   }
 
   /** A label that is committed after this check rejects the entry, and the check is repeated. */
   private void checkRepeatedDefinitions(CatalogState committed, Change preconditions) {
     List<String> labels = getSkippedLabels();
     if (!labels.isEmpty() && definitionChanges.stream().anyMatch(SkippedLoadGuard::needsCheck)) {
-      List<Change> changes = new ArrayList<>(labelChanges);
-      changes.addAll(getChanges(preconditions));
       SkippedLoadGuard guard =
-          new SkippedLoadGuard(labels.getFirst(), committed, committed.applyChanges(changes));
+          new SkippedLoadGuard(
+              labels.getFirst(), committed, previewCommit(committed, preconditions));
       guard.checkChanges(definitionChanges);
     }
   }
@@ -584,13 +673,18 @@ public final class Transaction implements AutoCloseable {
     }
     changes.forEach(change -> stagedChanges.add(() -> change));
     definitionChanges.addAll(changes);
+    changes.forEach(validator::recordDefinition);
     openGroups.clear();
   }
 
-  void stageLoad(Load load, TableStatistics statistics) {
+  /**
+   * Every row that the transaction adds passes here. See {@link ConstraintValidator#recordLoad}.
+   */
+  void stageLoad(Load load, TableStatistics statistics, boolean isCopy) {
     GroupKey key = new GroupKey(load.getRecord().tableId(), load.getRecord().label());
     checkOpen();
     getReadSet().requireLabel(load.getRecord());
+    validator.recordLoad(load.getRecord(), isCopy);
     LoadGroup group = openGroups.get(key);
     if (group == null) {
       group = new LoadGroup(load, statistics);

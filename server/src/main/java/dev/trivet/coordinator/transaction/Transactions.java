@@ -5,6 +5,7 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
 import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Retention;
 import dev.trivet.catalog.Table;
@@ -110,8 +111,13 @@ public final class Transactions {
    *
    * @param repeatableRead whether all its statements read the snapshot of the first one
    */
+  public Transaction begin(boolean repeatableRead, @Nullable ConstraintQueries queries) {
+    return new Transaction(this, repeatableRead, queries);
+  }
+
+  /** Starts a transaction that writes no table with an enforced constraint. */
   public Transaction begin(boolean repeatableRead) {
-    return new Transaction(this, repeatableRead);
+    return begin(repeatableRead, null);
   }
 
   /** Returns those of this coordinator's running loads that nothing here will ever commit. */
@@ -125,7 +131,7 @@ public final class Transactions {
   /** Enters a running load in the catalog. {@link #releaseLoad} must follow. */
   public LoadRecord registerLoad(
       Table table, @Nullable String label, boolean compaction, boolean deletion) {
-    LoadRecord record =
+    return registerLoad(
         new LoadRecord(
             0,
             table.id(),
@@ -136,7 +142,27 @@ public final class Transactions {
             compaction,
             deletion,
             LoadRecord.State.RUNNING,
-            0);
+            0));
+  }
+
+  /** Enters a hidden load without rows, which the leader aborts if this coordinator fails. */
+  LoadRecord registerHiddenLoad(LoadRecord.@Nullable CommitTicket ticket) {
+    return registerLoad(
+        new LoadRecord(
+            0,
+            ObjectIds.NONE,
+            "",
+            null,
+            transport.getNodeId(),
+            clock.getEpochMillis(),
+            /* compaction= */ true,
+            /* deletion= */ false,
+            LoadRecord.State.RUNNING,
+            0,
+            ticket));
+  }
+
+  private LoadRecord registerLoad(LoadRecord record) {
     registeringCount.incrementAndGet();
     try {
       long loadId = catalog.getIdOffset() + reserveId(List.of(new Change.BeginLoad(record)));
@@ -343,6 +369,10 @@ public final class Transactions {
 
   public LastReplicaMaps getLastReplicaMaps() {
     return lastReplicaMaps;
+  }
+
+  Clock getClock() {
+    return clock;
   }
 
   Catalog getCatalog() {

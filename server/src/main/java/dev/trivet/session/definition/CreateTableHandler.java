@@ -1,14 +1,16 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.CatalogSnapshot;
-import dev.trivet.catalog.KeyConstraint;
+import dev.trivet.catalog.Constraint;
+import dev.trivet.catalog.Constraint.Enforcement;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableConstraints;
 import dev.trivet.catalog.TableConstraints.ColumnDefault;
 import dev.trivet.coordinator.transaction.Transaction;
+import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.ast.Alteration;
-import dev.trivet.sql.ast.KeyDefinition;
+import dev.trivet.sql.ast.ConstraintDefinition;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.TableDefinition;
@@ -51,12 +53,12 @@ public record CreateTableHandler(Statement.CreateTable create) implements Defini
   private void addConstraints(DefinitionContext context, Transaction transaction, long tableId) {
     List<Alteration> alterations = new ArrayList<>();
     Map<String, ColumnDefault> copiedDefaults = new HashMap<>();
-    List<KeyDefinition> keys = new ArrayList<>();
+    List<ConstraintDefinition> constraints = new ArrayList<>();
     for (Statement.TableElement element : create.columns()) {
       switch (element) {
-        case KeyDefinition key -> keys.add(key);
+        case ConstraintDefinition constraint -> constraints.add(constraint);
         case Statement.ColumnDefinition column -> {
-          keys.addAll(column.keys());
+          constraints.addAll(column.constraints());
           if (column.defaultSql() != null) {
             alterations.add(new Alteration.SetDefault(column.name(), column.defaultSql()));
           }
@@ -66,17 +68,18 @@ public record CreateTableHandler(Statement.CreateTable create) implements Defini
           transaction.getObjectChanges().recordDefinitionCopy(source.id());
           TableConstraints copied = source.getConstraints();
           copiedDefaults.putAll(like.copiesDefaults() ? copied.defaults() : Map.of());
-          copied.keys().stream()
-              .filter(key -> like.copiesKeys() && key.reference() == null)
-              .forEach(
-                  key ->
-                      keys.add(
-                          new KeyDefinition(
-                              null, key.kind(), key.columnNames(), key.timing(), null)));
+          copied.entries().stream()
+              .filter(
+                  entry ->
+                      (like.copiesKeys() && entry.isUniqueKey())
+                          || (like.copiesChecks() && entry.condition() != null))
+              .map(CreateTableHandler::copyConstraint)
+              .forEach(constraints::add);
         }
       }
     }
-    selectKeys(keys).forEach(key -> alterations.add(new Alteration.AddKey(key)));
+    selectConstraints(constraints)
+        .forEach(constraint -> alterations.add(new Alteration.AddConstraint(constraint)));
     if (!alterations.isEmpty() || !copiedDefaults.isEmpty()) {
       try (CatalogSnapshot staged = transaction.openStagedSnapshot()) {
         TableAlteration alteration =
@@ -87,18 +90,60 @@ public record CreateTableHandler(Statement.CreateTable create) implements Defini
     }
   }
 
+  /** As in PostgreSQL, a CHECK keeps its name, and a key gets a new one. */
+  private static ConstraintDefinition copyConstraint(Constraint source) {
+    Constraint.Condition condition = source.condition();
+    Enforcement enforcement = source.isEnforced() ? Enforcement.ENFORCED : Enforcement.NOT_ENFORCED;
+    if (condition == null) {
+      return new ConstraintDefinition(
+          null,
+          source.kind(),
+          source.columnNames(),
+          source.timing(),
+          null,
+          null,
+          source.nullsNotDistinct(),
+          enforcement);
+    }
+    return new ConstraintDefinition(
+        source.name(),
+        source.kind(),
+        condition.columnIndexes().stream().map(source.columnNames()::get).toList(),
+        source.timing(),
+        null,
+        new ConstraintDefinition.Check(
+            source.formatCondition(Identifiers::quoteName),
+            condition.textParts(),
+            condition.timeZone()),
+        false,
+        enforcement);
+  }
+
   /** Puts foreign keys last, since they may refer to the others, and omits a repeated UNIQUE. */
-  private static List<KeyDefinition> selectKeys(List<KeyDefinition> keys) {
-    Set<List<String>> columnLists = new HashSet<>();
-    List<KeyDefinition> selected = new ArrayList<>();
-    for (KeyDefinition key :
-        keys.stream().sorted(Comparator.comparing(KeyDefinition::kind)).toList()) {
-      if (columnLists.add(key.columnNames())
-          || key.kind() != KeyConstraint.Kind.UNIQUE
-          || key.name() != null) {
-        selected.add(key);
+  private static List<ConstraintDefinition> selectConstraints(
+      List<ConstraintDefinition> constraints) {
+    Set<KeySignature> signatures = new HashSet<>();
+    List<ConstraintDefinition> selected = new ArrayList<>();
+    for (ConstraintDefinition constraint :
+        constraints.stream().sorted(Comparator.comparing(ConstraintDefinition::kind)).toList()) {
+      if (signatures.add(
+              new KeySignature(
+                  constraint.columnNames(),
+                  constraint.timing(),
+                  constraint.nullsNotDistinct(),
+                  constraint.enforcement()))
+          || constraint.kind() != Constraint.Kind.UNIQUE
+          || constraint.name() != null) {
+        selected.add(constraint);
       }
     }
     return selected;
   }
+
+  /** Two keys with the same signature reject the same rows at the same time. */
+  private record KeySignature(
+      List<String> columnNames,
+      Constraint.Timing timing,
+      boolean nullsNotDistinct,
+      Enforcement enforcement) {}
 }

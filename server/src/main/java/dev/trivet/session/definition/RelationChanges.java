@@ -82,7 +82,7 @@ public record RelationChanges(DefinitionContext context, Transaction transaction
   void dropRelations(List<StoredRelation> relations, boolean cascade) {
     Set<Long> droppedIds = relations.stream().map(StoredRelation::id).collect(Collectors.toSet());
     if (!cascade) {
-      KeyEditor.checkUnreferenced(
+      ConstraintEditor.checkUnreferenced(
           context,
           "a referenced table",
           (referrer, reference) ->

@@ -1,7 +1,7 @@
 package dev.trivet.session.definition;
 
 import dev.trivet.catalog.Change;
-import dev.trivet.catalog.KeyConstraint;
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.ObjectEdit;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.StoredRelation;
@@ -21,7 +21,7 @@ import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.Alteration;
-import dev.trivet.sql.ast.KeyDefinition;
+import dev.trivet.sql.ast.ConstraintDefinition;
 import dev.trivet.sql.binder.Binder;
 import dev.trivet.sql.binder.ColumnSource;
 import dev.trivet.sql.binder.NameResolver;
@@ -110,7 +110,7 @@ public final class TableAlteration {
     if (!(alteration instanceof Alteration.RenameColumn)) {
       Table _ = NameResolver.requireKind(table, ObjectKind.TABLE);
     }
-    KeyEditor keys = new KeyEditor(context, table);
+    ConstraintEditor editor = new ConstraintEditor(context, table);
     switch (alteration) {
       case Alteration.AddColumn add -> addColumn(table, add);
       case Alteration.DropColumn drop -> dropColumn(table, drop);
@@ -123,9 +123,10 @@ public final class TableAlteration {
       case Alteration.SetType set -> setType(table, set);
       case Alteration.SetDistribution set ->
           setLayout(TableDefinitions.redistribute(table, set.placement()));
-      case Alteration.AddKey add -> addKey(add.key());
-      case Alteration.DropKey drop -> setConstraints(keys.dropKey(drop));
-      case Alteration.RenameKey rename -> setConstraints(keys.renameKey(rename));
+      case Alteration.AddConstraint add -> addConstraint(add.constraint());
+      case Alteration.DropConstraint drop -> setConstraints(editor.dropConstraint(drop));
+      case Alteration.SetEnforced set -> setConstraints(editor.setEnforced(set));
+      case Alteration.RenameConstraint rename -> setConstraints(editor.renameConstraint(rename));
     }
   }
 
@@ -148,7 +149,7 @@ public final class TableAlteration {
     if (value != null) {
       recordFillValue(createBinder().bindDefault(value, column), columnCount);
     }
-    add.column().keys().forEach(this::addKey);
+    add.column().constraints().forEach(this::addConstraint);
   }
 
   /** Keeps the checksums of earlier labels valid for rows that receive {@code value}. */
@@ -174,10 +175,10 @@ public final class TableAlteration {
     setConstraints(getTable().getConstraints().withDefault(columnName, value));
   }
 
-  private void addKey(KeyDefinition key) {
-    setConstraints(new KeyEditor(context, getTable()).addKey(key));
-    if (key.kind() == KeyConstraint.Kind.PRIMARY_KEY) {
-      key.columnNames().forEach(name -> setNotNull(name, true));
+  private void addConstraint(ConstraintDefinition constraint) {
+    setConstraints(new ConstraintEditor(context, getTable()).addConstraint(constraint));
+    if (constraint.kind() == Constraint.Kind.PRIMARY_KEY) {
+      constraint.columnNames().forEach(name -> setNotNull(name, true));
     }
   }
 
@@ -232,7 +233,9 @@ public final class TableAlteration {
   private void checkRetypedColumns(Table table) {
     List<String> names = table.getColumnNames();
     var _ = createBinder().bindDefaults(table, index -> retypedNames.contains(names.get(index)));
-    new KeyEditor(context, table).checkForeignKeyTypes();
+    ConstraintEditor editor = new ConstraintEditor(context, table);
+    editor.checkForeignKeyTypes();
+    editor.checkConditionTypes();
   }
 
   private void setConstraints(TableConstraints constraints) {
@@ -275,7 +278,7 @@ public final class TableAlteration {
       throw SqlException.unsupported("a table without columns", 0);
     }
     if (!drop.cascade()) {
-      new KeyEditor(context, table).checkColumnUnreferenced(names.get(index));
+      new ConstraintEditor(context, table).checkColumnUnreferenced(names.get(index));
     }
     List<View> affected = new ArrayList<>();
     List<ObjectEdit> textEdits = new ArrayList<>();

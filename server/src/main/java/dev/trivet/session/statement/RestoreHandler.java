@@ -74,7 +74,7 @@ record RestoreHandler(Statement.Call call) implements StatementHandler {
     for (Table table : tables) {
       restorer.restoreTable(table, plan.getNewId(table.id()));
     }
-    transaction.getObjectChanges().restoreLabels(plan);
+    transaction.getObjectChanges().finishRestore(plan);
     long rowCount = tables.stream().mapToLong(Table::getRowCount).sum();
     record.setRowCount(rowCount);
     return Result.ofStrings(

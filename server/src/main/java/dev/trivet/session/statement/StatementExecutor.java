@@ -40,6 +40,7 @@ public final class StatementExecutor {
 
   public StatementExecutor(SessionState session) {
     this.session = session;
+    session.transaction().setConstraintQueries(new SqlConstraintQueries(session));
   }
 
   /** Cancels the load whose client writes to the workers, if any. Any thread may call it. */
@@ -191,7 +192,9 @@ public final class StatementExecutor {
     StatementHandler handler = handlers.createHandler(parsed);
     if (handler.needsFinishedLoads()) {
       session.transaction().finishOpenLoad();
+      session.transaction().validateConstraints();
     }
+    Result result;
 
     try (MemoryReservation _ = reserveWorkingMemory(parsed, parameters);
         StatementContext context =
@@ -200,8 +203,10 @@ public final class StatementExecutor {
       if (handler.needsWorkers()) {
         context.requireWorkers();
       }
-      return handler.execute(context, record);
+      result = handler.execute(context, record);
     }
+    session.transaction().validateConstraints();
+    return result;
   }
 
   private static Map<Integer, DataType> getElementTypes(List<ParameterType> types) {

@@ -27,11 +27,14 @@ public sealed interface Alteration {
   record SetDistribution(Statement.Placement placement) implements Alteration {}
 
   /** ADD of a table constraint. */
-  record AddKey(KeyDefinition key) implements Alteration {}
+  record AddConstraint(ConstraintDefinition constraint) implements Alteration {}
 
   /** DROP CONSTRAINT. */
-  record DropKey(String name, boolean ifExists, boolean cascade) implements Alteration {}
+  record DropConstraint(String name, boolean ifExists, boolean cascade) implements Alteration {}
+
+  /** VALIDATE CONSTRAINT, or ALTER CONSTRAINT with ENFORCED or NOT ENFORCED. */
+  record SetEnforced(String name, boolean isEnforced) implements Alteration {}
 
   /** RENAME CONSTRAINT. */
-  record RenameKey(String name, String newName) implements Alteration {}
+  record RenameConstraint(String name, String newName) implements Alteration {}
 }

@@ -277,29 +277,35 @@ public sealed interface Statement {
       boolean cascade) {}
 
   /** One entry of the column list of CREATE TABLE. */
-  sealed interface TableElement permits ColumnDefinition, LikeTable, KeyDefinition {}
+  sealed interface TableElement permits ColumnDefinition, LikeTable, ConstraintDefinition {}
 
-  /** One column, with the text of its default and the keys that are written after it. */
+  /** One column, with the text of its default and the constraints that are written after it. */
   record ColumnDefinition(
       String name,
       TypeName type,
       boolean notNull,
       @Nullable String defaultSql,
-      List<KeyDefinition> keys)
+      List<ConstraintDefinition> constraints)
       implements TableElement {}
 
   /** LIKE, which stands for the columns of {@code table}. */
-  record LikeTable(QualifiedName table, boolean copiesDefaults, boolean copiesKeys)
+  record LikeTable(
+      QualifiedName table, boolean copiesDefaults, boolean copiesKeys, boolean copiesChecks)
       implements TableElement {}
 
   /**
    * The DISTRIBUTED and SORTED BY clauses.
    *
-   * @param keyColumns the columns of DISTRIBUTED BY; empty for the default, the first column
+   * @param keyColumns the columns of DISTRIBUTED BY; empty for the default key
    * @param sortColumn null for the default
    */
   record Placement(DistributionKind kind, List<String> keyColumns, @Nullable String sortColumn) {
     public static final Placement DEFAULT = new Placement(DistributionKind.HASH, List.of(), null);
+
+    /** Without any key columns, the distribution key is the first column. */
+    public Placement withDefaultKey(List<String> columnNames) {
+      return keyColumns.isEmpty() ? new Placement(kind, columnNames, sortColumn) : this;
+    }
   }
 
   /** The ON COMMIT clause of a temporary table. */

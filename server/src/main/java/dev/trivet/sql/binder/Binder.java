@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableConstraints;
@@ -18,6 +19,7 @@ import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.PlanProperties;
 import dev.trivet.storage.table.TableLayout;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -195,6 +197,22 @@ public final class Binder {
   /** See {@link RewriteBinder#bindFirstNull}. */
   public BoundQuery bindFirstNull(Table table, ColumnSource source, ColumnLayout column) {
     return bindRelation(binding -> new RewriteBinder(binding, table).bindFirstNull(source, column));
+  }
+
+  /** See {@link CheckBinder#bindCondition}. */
+  public Expression bindCheck(Table table, String sql, ZoneId zone) {
+    String schemaName = context.getSnapshot().getState().getSchema(table).getLocalName();
+    return new CheckBinder(context, table, schemaName).bindCondition(sql, zone);
+  }
+
+  /** See {@link CheckBinder#bindFailedCheck}. */
+  public BoundQuery bindFailedCheck(Table table, List<Constraint> checks) {
+    return bindRelation(binding -> new CheckBinder(binding, table, null).bindFailedCheck(checks));
+  }
+
+  /** See {@link CheckBinder#bindFailingRow}. */
+  public BoundQuery bindFailingRow(Table table, Constraint check) {
+    return bindRelation(binding -> new CheckBinder(binding, table, null).bindFailingRow(check));
   }
 
   /** See {@link DefaultBinder#defineDefault}. */

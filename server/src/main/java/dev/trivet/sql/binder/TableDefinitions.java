@@ -1,5 +1,6 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.StoredRelation;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
@@ -9,7 +10,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
-import dev.trivet.sql.ast.KeyDefinition;
+import dev.trivet.sql.ast.ConstraintDefinition;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.storage.table.TableLayout;
@@ -18,6 +19,7 @@ import dev.trivet.storage.table.TableLayout.Distribution;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -26,24 +28,50 @@ import java.util.stream.IntStream;
 public final class TableDefinitions {
   private TableDefinitions() {}
 
-  /** A table that is only LIKE another takes its placement too, unless the statement has one. */
+  /**
+   * The default distribution key is the primary key. A table that is only LIKE another takes its
+   * placement, unless the statement has one or defines a primary key.
+   */
   public static TableDefinition define(
       Statement.CreateTable create, Function<QualifiedName, Table> resolveTable) {
     List<ColumnLayout> columns = new ArrayList<>();
     TableLayout copied = null;
+    List<ConstraintDefinition> constraints = new ArrayList<>();
+    List<String> copiedKey = List.of();
     for (Statement.TableElement element : create.columns()) {
       switch (element) {
-        case Statement.ColumnDefinition column -> columns.add(defineColumn(column));
-        case KeyDefinition _ -> {}
+        case Statement.ColumnDefinition column -> {
+          columns.add(defineColumn(column));
+          constraints.addAll(column.constraints());
+        }
+        case ConstraintDefinition constraint -> constraints.add(constraint);
         case Statement.LikeTable like -> {
-          copied = resolveTable.apply(like.table()).layout();
+          Table source = resolveTable.apply(like.table());
+          copied = source.layout();
+          if (like.copiesKeys()) {
+            copiedKey =
+                source
+                    .getConstraints()
+                    .findPrimaryKey()
+                    .map(Constraint::columnNames)
+                    .orElse(copiedKey);
+          }
           columns.addAll(copied.columns());
         }
       }
     }
+    Optional<List<String>> primaryKey =
+        constraints.stream()
+            .filter(constraint -> constraint.kind() == Constraint.Kind.PRIMARY_KEY)
+            .map(ConstraintDefinition::columnNames)
+            .findFirst();
     TableDefinition definition =
-        createDefinition(create.table(), List.copyOf(columns), create.placement());
+        createDefinition(
+            create.table(),
+            List.copyOf(columns),
+            create.placement().withDefaultKey(primaryKey.orElse(copiedKey)));
     return copied != null
+            && primaryKey.isEmpty()
             && columns.size() == copied.columns().size()
             && create.placement().equals(Statement.Placement.DEFAULT)
         ? new TableDefinition(definition.name(), copied)

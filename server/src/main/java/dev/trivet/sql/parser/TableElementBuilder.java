@@ -5,15 +5,13 @@ import static dev.trivet.sql.parser.Tokens.getNames;
 import static dev.trivet.sql.parser.Tokens.getPosition;
 import static dev.trivet.sql.parser.Tokens.getQualifiedName;
 
-import dev.trivet.catalog.KeyConstraint;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Alteration;
-import dev.trivet.sql.ast.KeyDefinition;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.AddColumnContext;
-import dev.trivet.sql.parser.PostgresParser.AddKeyContext;
+import dev.trivet.sql.parser.PostgresParser.AddConstraintContext;
 import dev.trivet.sql.parser.PostgresParser.AlterationContext;
 import dev.trivet.sql.parser.PostgresParser.ColumnDefinitionContext;
 import dev.trivet.sql.parser.PostgresParser.ColumnNameContext;
@@ -21,23 +19,17 @@ import dev.trivet.sql.parser.PostgresParser.ColumnOptionContext;
 import dev.trivet.sql.parser.PostgresParser.DistributionContext;
 import dev.trivet.sql.parser.PostgresParser.DropElementContext;
 import dev.trivet.sql.parser.PostgresParser.ExpressionContext;
-import dev.trivet.sql.parser.PostgresParser.IdentifierContext;
-import dev.trivet.sql.parser.PostgresParser.KeyOptionContext;
-import dev.trivet.sql.parser.PostgresParser.KeyTriggerContext;
 import dev.trivet.sql.parser.PostgresParser.LikeOptionContext;
 import dev.trivet.sql.parser.PostgresParser.PlacementContext;
 import dev.trivet.sql.parser.PostgresParser.QueryContext;
-import dev.trivet.sql.parser.PostgresParser.ReferenceContext;
 import dev.trivet.sql.parser.PostgresParser.RenamingContext;
 import dev.trivet.sql.parser.PostgresParser.SetDefaultContext;
 import dev.trivet.sql.parser.PostgresParser.SetDistributionContext;
 import dev.trivet.sql.parser.PostgresParser.SetNotNullContext;
 import dev.trivet.sql.parser.PostgresParser.SetTypeContext;
 import dev.trivet.sql.parser.PostgresParser.TableElementContext;
-import dev.trivet.sql.parser.PostgresParser.TableKeyContext;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +42,13 @@ final class TableElementBuilder {
     if (element.columnDefinition() != null) {
       return buildColumn(element.columnDefinition());
     }
-    return element.tableKey() != null
-        ? buildTableKey(element.tableKey())
+    return element.tableConstraint() != null
+        ? ConstraintBuilder.buildTableConstraint(element.tableConstraint())
         : new Statement.LikeTable(
             getQualifiedName(element.qualifiedName()),
             isIncluded("defaults", element.likeOption()),
-            isIncluded("indexes", element.likeOption()));
+            isIncluded("indexes", element.likeOption()),
+            isIncluded("constraints", element.likeOption()));
   }
 
   static Alteration buildAlteration(AlterationContext alteration) {
@@ -63,14 +56,18 @@ final class TableElementBuilder {
       case AddColumnContext add ->
           new Alteration.AddColumn(buildColumn(add.columnDefinition()), add.ifNotExists() != null);
       case DropElementContext drop when drop.constraint != null ->
-          new Alteration.DropKey(
+          new Alteration.DropConstraint(
               Tokens.getTruncatedName(drop.identifier()),
               drop.ifExists() != null,
               drop.cascade != null);
       case DropElementContext drop ->
           new Alteration.DropColumn(
               getName(drop.identifier()), drop.ifExists() != null, drop.cascade != null);
-      case AddKeyContext add -> new Alteration.AddKey(buildTableKey(add.tableKey()));
+      case AddConstraintContext add ->
+          new Alteration.AddConstraint(
+              ConstraintBuilder.buildTableConstraint(add.tableConstraint()));
+      case PostgresParser.SetEnforcedContext set ->
+          new Alteration.SetEnforced(Tokens.getTruncatedName(set.identifier()), set.not == null);
       case SetDefaultContext set ->
           new Alteration.SetDefault(
               getName(set.identifier()),
@@ -88,7 +85,7 @@ final class TableElementBuilder {
     String newName = Tokens.getTruncatedName(renaming.newName);
     return renaming.constraint == null
         ? new Alteration.RenameColumn(getName(renaming.oldName), newName)
-        : new Alteration.RenameKey(Tokens.getTruncatedName(renaming.oldName), newName);
+        : new Alteration.RenameConstraint(Tokens.getTruncatedName(renaming.oldName), newName);
   }
 
   static Statement.Placement buildPlacement(PlacementContext placement) {
@@ -144,8 +141,8 @@ final class TableElementBuilder {
         TypeBuilder.build(column.typeName()),
         Boolean.TRUE.equals(notNull),
         defaultSql,
-        column.columnKey().stream()
-            .map(key -> buildKey(key, key.isPrimary != null, List.of(name)))
+        column.columnConstraint().stream()
+            .map(constraint -> ConstraintBuilder.buildConstraint(constraint, List.of(name)))
             .toList());
   }
 
@@ -156,74 +153,30 @@ final class TableElementBuilder {
     return Tokens.getSourceText(expression);
   }
 
-  private static void refuseNode(
+  static void refuseNode(
       ParserRuleContext root, Class<? extends ParserRuleContext> type, String description) {
+    List<? extends ParserRuleContext> nodes = findNodes(root, type);
+    if (!nodes.isEmpty()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "cannot use " + description,
+          getPosition(nodes.getFirst()));
+    }
+  }
+
+  /** Returns the nodes of {@code type} in their written order. */
+  static <T extends ParserRuleContext> List<T> findNodes(ParserRuleContext root, Class<T> type) {
+    List<T> nodes = new ArrayList<>();
     // A chain of operators can be deeper than the stack.
     List<ParserRuleContext> pending = new ArrayList<>(List.of(root));
     while (!pending.isEmpty()) {
       ParserRuleContext node = pending.removeLast();
       if (type.isInstance(node)) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED, "cannot use " + description, getPosition(node));
+        nodes.add(type.cast(node));
       }
-      pending.addAll(node.getRuleContexts(ParserRuleContext.class));
+      pending.addAll(node.getRuleContexts(ParserRuleContext.class).reversed());
     }
-  }
-
-  private static KeyDefinition buildTableKey(TableKeyContext key) {
-    return buildKey(key, key.isPrimary != null, getNames(key.nameList()));
-  }
-
-  private static KeyDefinition buildKey(
-      ParserRuleContext key, boolean isPrimary, List<String> columnNames) {
-    ReferenceContext reference = key.getRuleContext(ReferenceContext.class, 0);
-    KeyConstraint.Kind kind =
-        reference == null ? KeyConstraint.Kind.UNIQUE : KeyConstraint.Kind.FOREIGN_KEY;
-    return new KeyDefinition(
-        Tokens.getOptionalName(key.getRuleContext(IdentifierContext.class, 0)),
-        isPrimary ? KeyConstraint.Kind.PRIMARY_KEY : kind,
-        columnNames,
-        buildTiming(key),
-        reference == null
-            ? null
-            : new KeyDefinition.Target(
-                getQualifiedName(reference.qualifiedName()),
-                getNames(reference.nameList()),
-                new KeyConstraint.Rules(
-                    reference.full != null,
-                    buildAction(reference, false),
-                    buildAction(reference, true))));
-  }
-
-  private static KeyConstraint.Timing buildTiming(ParserRuleContext key) {
-    List<String> options =
-        key.getRuleContexts(KeyOptionContext.class).stream().map(Tokens::getKeywords).toList();
-    boolean isDeferred = options.contains("initially deferred");
-    boolean isDeferrable = isDeferred || options.contains("deferrable");
-    if ((isDeferrable && options.contains("not deferrable"))
-        || (isDeferred && options.contains("initially immediate"))) {
-      throw createSyntaxError("conflicting constraint properties", key);
-    }
-    if (isDeferred) {
-      return KeyConstraint.Timing.INITIALLY_DEFERRED;
-    }
-    return isDeferrable ? KeyConstraint.Timing.DEFERRABLE : KeyConstraint.Timing.NOT_DEFERRABLE;
-  }
-
-  private static KeyConstraint.Action buildAction(ReferenceContext reference, boolean isDeletion) {
-    List<KeyTriggerContext> triggers =
-        reference.keyTrigger().stream()
-            .filter(trigger -> (trigger.delete != null) == isDeletion)
-            .toList();
-    if (triggers.size() > 1) {
-      throw Tokens.createSyntaxError(triggers.get(1).getStart());
-    }
-    return triggers.isEmpty()
-        ? KeyConstraint.Action.NO_ACTION
-        : KeyConstraint.Action.valueOf(
-            Tokens.getKeywords(triggers.getFirst().keyAction())
-                .toUpperCase(Locale.ROOT)
-                .replace(' ', '_'));
+    return nodes;
   }
 
   /** The last option that names {@code property} or ALL decides. */
@@ -235,7 +188,7 @@ final class TableElementBuilder {
         .isPresent();
   }
 
-  private static SqlException createSyntaxError(String message, ParserRuleContext context) {
+  static SqlException createSyntaxError(String message, ParserRuleContext context) {
     return new SqlException(SqlState.SYNTAX_ERROR, message, getPosition(context));
   }
 }

@@ -44,8 +44,8 @@ final class UnsupportedSyntax {
               + "|CURRENT OF|GRANTED BY"
               + "|ON (?:ALL )?(?:SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE)S?"
               + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|USING INDEX|EXCLUDE USING"
-              + "|NULLS (?:NOT )?DISTINCT|ALTER CONSTRAINT|SET (?:STATISTICS|STORAGE|COMPRESSION)"
-              + "|DROP (?:IDENTITY|EXPRESSION)|ADD GENERATED|CHECK|GENERATED|INHERITS|TABLESPACE|OVERRIDING"
+              + "|ALTER CONSTRAINT|SET (?:STATISTICS|STORAGE|COMPRESSION)"
+              + "|DROP (?:IDENTITY|EXPRESSION)|ADD GENERATED|GENERATED|INHERITS|TABLESPACE|OVERRIDING"
               + "|PARTITION (?:OF|BY (?:RANGE|LIST|HASH))|EXCLUDE (?:CURRENT ROW|GROUP|TIES|NO OTHERS)"
               + "|ROWS FROM|(?:FROM|TO) PROGRAM|SCROLL|WITH (?:CASCADED |LOCAL )?CHECK OPTION"
               + "|IS (?:NOT )?(?:NORMALIZED|DOCUMENT)|BIT VARYING|VALID UNTIL|CONNECTION LIMIT)\\b.*",
@@ -115,8 +115,7 @@ final class UnsupportedSyntax {
               "owner",
               "replica",
               "reset",
-              "set",
-              "validate" ->
+              "set" ->
               altersTable
                   ? "ALTER TABLE ... " + offending.getText().toUpperCase(Locale.ROOT)
                   : null;

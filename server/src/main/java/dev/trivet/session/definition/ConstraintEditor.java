@@ -1,7 +1,8 @@
 package dev.trivet.session.definition;
 
-import dev.trivet.catalog.KeyConstraint;
-import dev.trivet.catalog.KeyConstraint.Kind;
+import dev.trivet.catalog.Constraint;
+import dev.trivet.catalog.Constraint.Enforcement;
+import dev.trivet.catalog.Constraint.Kind;
 import dev.trivet.catalog.ObjectIds;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.StoredRelation;
@@ -12,85 +13,126 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.Casts;
 import dev.trivet.sql.Identifiers;
+import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Alteration;
-import dev.trivet.sql.ast.KeyDefinition;
+import dev.trivet.sql.ast.ConstraintDefinition;
+import dev.trivet.sql.binder.Binder;
+import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.binder.TableDefinitions;
+import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
-/** Checks a change of the keys of {@code table}, and returns its new constraints. */
-record KeyEditor(DefinitionContext context, Table table) {
+/** Checks a change of the constraints of {@code table}, and returns its new constraints. */
+record ConstraintEditor(DefinitionContext context, Table table) {
   /** PostgreSQL's limit, on which clients' catalog queries rely. */
   private static final int MAX_COLUMN_COUNT = 32;
 
-  private static final int MAX_KEY_COUNT = 1000;
+  private static final int MAX_CONSTRAINT_COUNT = 1000;
 
-  TableConstraints addKey(KeyDefinition definition) {
+  /** Every coordinator keeps all constraints in memory. */
+  private static final int MAX_CONDITION_LENGTH = 16_384;
+
+  TableConstraints addConstraint(ConstraintDefinition definition) {
     TableConstraints constraints = table.getConstraints();
     if (definition.kind() == Kind.PRIMARY_KEY && constraints.findPrimaryKey().isPresent()) {
       throw new TrivetException(
           SqlState.INVALID_TABLE_DEFINITION,
           "multiple primary keys for table \"%s\" are not allowed".formatted(table.name()));
     }
-    if (definition.columnNames().size() > MAX_COLUMN_COUNT) {
+    if (definition.check() == null && definition.columnNames().size() > MAX_COLUMN_COUNT) {
       throw new TrivetException(
           SqlState.TOO_MANY_COLUMNS,
           "cannot use more than %d columns in a key".formatted(MAX_COLUMN_COUNT));
     }
-    if (constraints.keys().size() == MAX_KEY_COUNT) {
+    if (constraints.entries().size() == MAX_CONSTRAINT_COUNT) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a table can have at most %d keys".formatted(MAX_KEY_COUNT));
+          "a table can have at most %d constraints".formatted(MAX_CONSTRAINT_COUNT));
     }
-    List<String> columnNames = resolveColumns(table, definition.columnNames());
+    Constraint.Condition condition =
+        definition.check() == null
+            ? null
+            : resolveCondition(definition.check(), definition.columnNames());
+    List<String> columnNames =
+        condition == null
+            ? resolveColumns(table, definition.columnNames())
+            : resolveReferences(definition.columnNames()).stream().distinct().toList();
     String name =
         definition.name() == null
             ? chooseName(definition.kind(), columnNames)
             : checkName(definition.name(), definition.kind());
-    KeyConstraint key =
-        new KeyConstraint(
+    Constraint constraint =
+        new Constraint(
             ObjectIds.createId(),
             name,
             definition.kind(),
             columnNames,
             definition.timing(),
-            definition.target() == null
-                ? null
-                : resolveReference(definition.target(), columnNames));
-    context.sendNotice(
-        "%s constraint \"%s\" is recorded but not enforced"
-            .formatted(key.kind().formatKeyword(), name));
-    return constraints.addKey(key);
+            definition.target() == null ? null : resolveReference(definition.target(), columnNames),
+            condition,
+            definition.nullsNotDistinct(),
+            definition.enforcement());
+    if (constraint.kind() == Kind.FOREIGN_KEY) {
+      context.sendNotice(
+          "FOREIGN KEY constraint \"%s\" is recorded but not enforced".formatted(name));
+    }
+    return constraints.addEntry(constraint);
   }
 
-  TableConstraints dropKey(Alteration.DropKey drop) {
-    if (drop.ifExists() && table.getConstraints().findKey(drop.name()).isEmpty()) {
-      context.sendNotice(describeMissingKey(drop.name()) + ", skipping");
+  /** The transaction validates the rows of a constraint that becomes enforced. */
+  TableConstraints setEnforced(Alteration.SetEnforced set) {
+    Constraint constraint = getConstraint(set.name());
+    if (set.isEnforced() && constraint.kind() == Kind.FOREIGN_KEY) {
+      throw SqlException.unsupported("validating or enforcing a foreign key", 0);
+    }
+    return replaceConstraint(
+        constraint.withEnforcement(
+            set.isEnforced() ? Enforcement.ENFORCED : Enforcement.NOT_ENFORCED));
+  }
+
+  TableConstraints dropConstraint(Alteration.DropConstraint drop) {
+    if (drop.ifExists() && table.getConstraints().findEntry(drop.name()).isEmpty()) {
+      context.sendNotice(describeMissingConstraint(drop.name()) + ", skipping");
       return table.getConstraints();
     }
-    KeyConstraint key = getKey(drop.name());
+    Constraint key = getConstraint(drop.name());
     if (!drop.cascade()) {
       checkUnreferenced(
           context,
           "constraint \"%s\"".formatted(key.name()),
           (_, reference) -> isReferenceTo(reference, key));
     }
-    return table.getConstraints().removeKeys(key::equals);
+    return table.getConstraints().removeEntries(key::equals);
   }
 
-  TableConstraints renameKey(Alteration.RenameKey rename) {
-    KeyConstraint key = getKey(rename.name());
-    KeyConstraint renamed = key.withName(checkName(rename.newName(), key.kind()));
-    return table.getConstraints().mapKeys(old -> old.equals(key) ? renamed : old);
+  TableConstraints renameConstraint(Alteration.RenameConstraint rename) {
+    Constraint key = getConstraint(rename.name());
+    return replaceConstraint(key.withName(checkName(rename.newName(), key.kind())));
+  }
+
+  private TableConstraints replaceConstraint(Constraint changed) {
+    return table.getConstraints().mapEntries(old -> old.id() == changed.id() ? changed : old);
+  }
+
+  /** Throws if a CHECK does not apply to the types that its columns have now. */
+  void checkConditionTypes() {
+    for (Constraint constraint : table.getConstraints().entries()) {
+      if (constraint.condition() != null) {
+        bindCondition(
+            constraint.formatCondition(Identifiers::quoteName), constraint.condition().timeZone());
+      }
+    }
   }
 
   /** Throws if a foreign key refers to a key that has the column. */
   void checkColumnUnreferenced(String columnName) {
-    for (KeyConstraint key : table.getConstraints().keys()) {
+    for (Constraint key : table.getConstraints().entries()) {
       if (key.columnNames().contains(columnName)) {
         checkUnreferenced(
             context,
@@ -103,8 +145,8 @@ record KeyEditor(DefinitionContext context, Table table) {
   /** Throws if a foreign key from or to the table joins columns that cannot be compared. */
   void checkForeignKeyTypes() {
     for (Table referrer : context.getSnapshot().getTables()) {
-      for (KeyConstraint key : referrer.getConstraints().keys()) {
-        KeyConstraint.Reference reference = key.reference();
+      for (Constraint key : referrer.getConstraints().entries()) {
+        Constraint.Reference reference = key.reference();
         if (reference != null
             && (referrer.id() == table.id() || reference.tableId() == table.id())) {
           Table target = context.getSnapshot().getTable(reference.tableId());
@@ -118,9 +160,9 @@ record KeyEditor(DefinitionContext context, Table table) {
   static void checkUnreferenced(
       DefinitionContext context,
       String description,
-      BiPredicate<Table, KeyConstraint.Reference> isDependent) {
+      BiPredicate<Table, Constraint.Reference> isDependent) {
     for (Table referrer : context.getSnapshot().getTables()) {
-      for (KeyConstraint key : referrer.getConstraints().keys()) {
+      for (Constraint key : referrer.getConstraints().entries()) {
         if (key.reference() != null && isDependent.test(referrer, key.reference())) {
           throw new TrivetException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -131,12 +173,40 @@ record KeyEditor(DefinitionContext context, Table table) {
     }
   }
 
-  private boolean isReferenceTo(KeyConstraint.Reference reference, KeyConstraint key) {
+  private Constraint.Condition resolveCondition(
+      ConstraintDefinition.Check check, List<String> writtenNames) {
+    if (check.sql().length() > MAX_CONDITION_LENGTH) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a check constraint exceeds the limit of %d characters".formatted(MAX_CONDITION_LENGTH));
+    }
+    String timeZone = Objects.requireNonNullElse(check.timeZone(), context.getTimeZone().getId());
+    bindCondition(check.sql(), timeZone);
+    List<String> names = resolveReferences(writtenNames);
+    List<String> distinctNames = names.stream().distinct().toList();
+    return new Constraint.Condition(
+        check.textParts(), names.stream().map(distinctNames::indexOf).toList(), timeZone);
+  }
+
+  private void bindCondition(String sql, String timeZone) {
+    var _ =
+        new Binder(context.getSnapshot(), context, Parameters.NONE)
+            .bindCheck(table, sql, ZoneId.of(timeZone));
+  }
+
+  /** Unlike the columns of a key, these may repeat. */
+  private List<String> resolveReferences(List<String> writtenNames) {
+    return writtenNames.stream()
+        .map(name -> resolveColumns(table, List.of(name)).getFirst())
+        .toList();
+  }
+
+  private boolean isReferenceTo(Constraint.Reference reference, Constraint key) {
     return reference.tableId() == table.id() && reference.keyId() == key.id();
   }
 
-  private KeyConstraint.Reference resolveReference(
-      KeyDefinition.Target written, List<String> columnNames) {
+  private Constraint.Reference resolveReference(
+      ConstraintDefinition.Target written, List<String> columnNames) {
     Table target = context.resolveTable(written.table(), Privilege.REFERENCES);
     boolean isTemporary = context.getAccess().isSessionObject(table);
     if (isTemporary != context.getAccess().isSessionObject(target)) {
@@ -151,7 +221,7 @@ record KeyEditor(DefinitionContext context, Table table) {
             ? target
                 .getConstraints()
                 .findPrimaryKey()
-                .map(KeyConstraint::columnNames)
+                .map(Constraint::columnNames)
                 .orElseThrow(
                     () ->
                         new TrivetException(
@@ -159,35 +229,35 @@ record KeyEditor(DefinitionContext context, Table table) {
                             "there is no primary key for referenced table \"%s\""
                                 .formatted(target.name())))
             : resolveColumns(target, written.columnNames());
-    KeyConstraint key = findReferencedKey(target, targetNames);
+    Constraint key = findReferencedKey(target, targetNames);
     if (targetNames.size() != columnNames.size()) {
       throw new TrivetException(
           SqlState.INVALID_FOREIGN_KEY,
           "number of referencing and referenced columns for foreign key disagree");
     }
     checkTypes(table, columnNames, target, targetNames);
-    return new KeyConstraint.Reference(
+    return new Constraint.Reference(
         target.id(),
         key.id(),
         targetNames.stream().map(key.columnNames()::indexOf).toList(),
         written.rules());
   }
 
-  private static KeyConstraint findReferencedKey(Table target, List<String> columnNames) {
-    KeyConstraint key =
-        target.getConstraints().keys().stream()
+  private static Constraint findReferencedKey(Table target, List<String> columnNames) {
+    Constraint key =
+        target.getConstraints().entries().stream()
             .filter(
                 candidate ->
-                    candidate.reference() == null
+                    candidate.isUniqueKey()
                         && Set.copyOf(candidate.columnNames()).equals(Set.copyOf(columnNames)))
-            .min(Comparator.comparing(KeyConstraint::timing))
+            .min(Comparator.comparing(Constraint::timing))
             .orElseThrow(
                 () ->
                     new TrivetException(
                         SqlState.INVALID_FOREIGN_KEY,
                         "there is no unique constraint matching given keys for referenced table \"%s\""
                             .formatted(target.name())));
-    if (key.timing() != KeyConstraint.Timing.NOT_DEFERRABLE) {
+    if (key.timing() != Constraint.Timing.NOT_DEFERRABLE) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "cannot use a deferrable key for referenced table \"%s\"".formatted(target.name()));
@@ -224,11 +294,12 @@ record KeyEditor(DefinitionContext context, Table table) {
 
   private String checkName(String name, Kind kind) {
     // In PostgreSQL such a key has an index of the same name, which is a relation.
-    if (kind != Kind.FOREIGN_KEY && listUsedNames(key -> key.reference() == null).contains(name)) {
+    if ((kind == Kind.PRIMARY_KEY || kind == Kind.UNIQUE)
+        && listUsedNames(Constraint::isUniqueKey).contains(name)) {
       throw new TrivetException(
           SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
     }
-    if (table.getConstraints().findKey(name).isPresent()) {
+    if (table.getConstraints().findEntry(name).isPresent()) {
       throw new TrivetException(
           SqlState.DUPLICATE_OBJECT,
           "constraint \"%s\" for relation \"%s\" already exists".formatted(name, table.name()));
@@ -238,11 +309,15 @@ record KeyEditor(DefinitionContext context, Table table) {
 
   private String chooseName(Kind kind, List<String> columnNames) {
     Set<String> usedNames = listUsedNames(_ -> true);
-    String columnPart = kind == Kind.PRIMARY_KEY ? "" : String.join("_", columnNames);
+    String columnPart =
+        kind == Kind.PRIMARY_KEY || (kind == Kind.CHECK && columnNames.size() > 1)
+            ? ""
+            : String.join("_", columnNames);
     String label =
         switch (kind) {
           case PRIMARY_KEY -> "pkey";
           case UNIQUE -> "key";
+          case CHECK -> "check";
           case FOREIGN_KEY -> "fkey";
         };
     String name = joinName(table.name(), columnPart, label);
@@ -269,31 +344,34 @@ record KeyEditor(DefinitionContext context, Table table) {
     }
   }
 
-  /** Returns the names of the schema's relations, and of their keys that are {@code isListed}. */
-  private Set<String> listUsedNames(Predicate<KeyConstraint> isListed) {
+  /**
+   * Returns the names of the schema's relations, and of their constraints that are {@code
+   * isListed}.
+   */
+  private Set<String> listUsedNames(Predicate<Constraint> isListed) {
     Set<String> names = new HashSet<>();
     for (StoredRelation relation :
         context.getSnapshot().getState().listRelations(table.getSchemaId())) {
       names.add(relation.name());
       if (relation instanceof Table other) {
-        other.getConstraints().keys().stream()
+        other.getConstraints().entries().stream()
             .filter(isListed)
-            .map(KeyConstraint::name)
+            .map(Constraint::name)
             .forEach(names::add);
       }
     }
     return names;
   }
 
-  private KeyConstraint getKey(String name) {
+  private Constraint getConstraint(String name) {
     return table
         .getConstraints()
-        .findKey(name)
+        .findEntry(name)
         .orElseThrow(
-            () -> new TrivetException(SqlState.UNDEFINED_OBJECT, describeMissingKey(name)));
+            () -> new TrivetException(SqlState.UNDEFINED_OBJECT, describeMissingConstraint(name)));
   }
 
-  private String describeMissingKey(String name) {
+  private String describeMissingConstraint(String name) {
     return "constraint \"%s\" of relation \"%s\" does not exist".formatted(name, table.name());
   }
 }

@@ -1,10 +1,10 @@
 package dev.trivet.pgcatalog;
 
-import dev.trivet.catalog.KeyConstraint;
-import dev.trivet.catalog.KeyConstraint.Action;
-import dev.trivet.catalog.KeyConstraint.Kind;
-import dev.trivet.catalog.KeyConstraint.Reference;
-import dev.trivet.catalog.KeyConstraint.Timing;
+import dev.trivet.catalog.Constraint;
+import dev.trivet.catalog.Constraint.Action;
+import dev.trivet.catalog.Constraint.Kind;
+import dev.trivet.catalog.Constraint.Reference;
+import dev.trivet.catalog.Constraint.Timing;
 import dev.trivet.catalog.Table;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.ast.QualifiedName;
@@ -22,29 +22,35 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A key as the system tables list it. Clients find a primary key or a UNIQUE constraint through its
- * index, so each lists one, although none is stored.
+ * A constraint as the system tables list it. Clients find a primary key or a UNIQUE constraint
+ * through its index, so each lists one, although none is stored.
  */
-record ListedKey(ObjectListing objects, Relation relation, Table table, KeyConstraint key) {
-  static Stream<ListedKey> streamKeys(ObjectListing objects) {
+record ListedConstraint(
+    ObjectListing objects, Relation relation, Table table, Constraint constraint) {
+  static Stream<ListedConstraint> streamConstraints(ObjectListing objects) {
     return objects.getState().tables().values().stream()
         .flatMap(
             table ->
-                table.getConstraints().keys().stream()
-                    .map(key -> new ListedKey(objects, objects.describeTable(table), table, key)))
-        .sorted(Comparator.comparing(listed -> listed.key.name()));
+                table.getConstraints().entries().stream()
+                    .map(
+                        entry ->
+                            new ListedConstraint(
+                                objects, objects.describeTable(table), table, entry)))
+        .sorted(Comparator.comparing(listed -> listed.constraint.name()));
   }
 
-  static Stream<ListedKey> streamIndexes(ObjectListing objects) {
-    return streamKeys(objects).filter(listed -> listed.key.reference() == null);
+  static Stream<ListedConstraint> streamIndexes(ObjectListing objects) {
+    return streamConstraints(objects).filter(listed -> listed.constraint.isUniqueKey());
   }
 
   /** Returns the key whose index has {@code name}, in the first schema of the path that has one. */
-  static Optional<ListedKey> findIndex(
+  static Optional<ListedConstraint> findIndex(
       ObjectListing objects, NameResolver resolver, QualifiedName name) {
     String indexName = Identifiers.truncateName(name.name());
-    List<ListedKey> candidates =
-        streamIndexes(objects).filter(listed -> listed.key.name().equals(indexName)).toList();
+    List<ListedConstraint> candidates =
+        streamIndexes(objects)
+            .filter(listed -> listed.constraint.name().equals(indexName))
+            .toList();
     return resolver.listSchemas(name).stream()
         .flatMap(
             schema ->
@@ -53,41 +59,41 @@ record ListedKey(ObjectListing objects, Relation relation, Table table, KeyConst
   }
 
   /** Returns a test of whether the name of a key's index denotes it without a schema. */
-  static Predicate<ListedKey> createVisibilityTest(ObjectListing objects) {
+  static Predicate<ListedConstraint> createVisibilityTest(ObjectListing objects) {
     Map<String, Set<Integer>> schemaOidsByName =
         streamIndexes(objects)
             .collect(
                 Collectors.groupingBy(
-                    listed -> listed.key.name(),
+                    listed -> listed.constraint.name(),
                     Collectors.mapping(
                         listed -> listed.relation.schema().oid(), Collectors.toSet())));
     return listed ->
         objects.isVisible(
-            listed.getIndex(), schemaOidsByName.getOrDefault(listed.key.name(), Set.of()));
+            listed.getIndex(), schemaOidsByName.getOrDefault(listed.constraint.name(), Set.of()));
   }
 
   /** Returns the key that a foreign key refers to, and otherwise this one. */
-  ListedKey getUniqueKey() {
-    Reference reference = key.reference();
+  ListedConstraint getUniqueKey() {
+    Reference reference = constraint.reference();
     if (reference == null) {
       return this;
     }
     Table target = (Table) objects.getState().findRelation(reference.tableId()).orElseThrow();
-    return new ListedKey(
+    return new ListedConstraint(
         objects, objects.describeTable(target), target, reference.findKey(target).orElseThrow());
   }
 
   /** Returns the index as a relation whose columns are those of the key. */
   Relation getIndex() {
     List<ColumnLayout> columns =
-        key.columnNames().stream()
+        constraint.columnNames().stream()
             .map(table.getColumnNames()::indexOf)
             .map(table.layout().columns()::get)
             .toList();
     return new Relation(
-        objects.getOids().getIndexOid(table.id(), key.id()),
+        objects.getOids().getIndexOid(table.id(), constraint.id()),
         relation.schema(),
-        key.name(),
+        constraint.name(),
         () -> columns,
         columns.size(),
         null);
@@ -95,20 +101,28 @@ record ListedKey(ObjectListing objects, Relation relation, Table table, KeyConst
 
   /** Returns the row of {@code pg_constraint}. */
   CatalogRow describeConstraint() {
-    ListedKey unique = getUniqueKey();
+    ListedConstraint unique = getUniqueKey();
     CatalogRow row =
         new CatalogRow()
-            .setValue("oid", objects.getOids().getKeyOid(table.id(), key.id()))
-            .setValue("conname", key.name())
+            .setValue("oid", objects.getOids().getKeyOid(table.id(), constraint.id()))
+            .setValue("conname", constraint.name())
             .setValue("connamespace", relation.schema().oid())
-            .setValue("contype", key.kind().name().toLowerCase(Locale.ROOT).charAt(0))
-            .setValue("condeferrable", key.timing() != Timing.NOT_DEFERRABLE)
-            .setValue("condeferred", key.timing() == Timing.INITIALLY_DEFERRED)
+            .setValue("contype", constraint.kind().name().toLowerCase(Locale.ROOT).charAt(0))
+            .setValue("condeferrable", constraint.timing() != Timing.NOT_DEFERRABLE)
+            .setValue("condeferred", constraint.timing() == Timing.INITIALLY_DEFERRED)
             .setValue("conrelid", relation.oid())
-            .setValue("conindid", unique.getIndex().oid())
-            .setValue("conkey", "{" + formatNumbers(key.columnNames(), ",") + "}")
+            .setValue("conindid", constraint.condition() == null ? unique.getIndex().oid() : 0)
+            .setValue("conenforced", constraint.isEnforced())
+            .setValue("convalidated", constraint.enforcement() == Constraint.Enforcement.ENFORCED)
+            .setValue("connoinherit", constraint.condition() == null)
+            .setValue("conbin", constraint.condition() == null ? null : formatCondition())
+            .setValue(
+                "conkey",
+                constraint.columnNames().isEmpty()
+                    ? null
+                    : "{" + formatNumbers(constraint.columnNames(), ",") + "}")
             .setValue("condef", formatDefinition());
-    Reference reference = key.reference();
+    Reference reference = constraint.reference();
     if (reference == null) {
       return row.setValue("confupdtype", " ")
           .setValue("confdeltype", " ")
@@ -125,38 +139,53 @@ record ListedKey(ObjectListing objects, Relation relation, Table table, KeyConst
 
   /** Returns the row of {@code pg_index} and of {@code pg_indexes}. */
   CatalogRow describeIndex() {
-    int columnCount = key.columnNames().size();
+    int columnCount = constraint.columnNames().size();
     String zeros = String.join(" ", Collections.nCopies(columnCount, "0"));
     String definition =
-        "CREATE UNIQUE INDEX %s ON %s USING btree %s"
+        "CREATE UNIQUE INDEX %s ON %s USING btree %s%s"
             .formatted(
-                Identifiers.quoteName(key.name()),
+                Identifiers.quoteName(constraint.name()),
                 Identifiers.quoteName(relation.schema().name(), table.name()),
-                formatNames(key.columnNames()));
+                formatNames(constraint.columnNames()),
+                formatNullsClause());
     return new CatalogRow()
         .setValue("indexrelid", getIndex().oid())
         .setValue("indrelid", relation.oid())
         .setValue("indnatts", columnCount)
         .setValue("indnkeyatts", columnCount)
-        .setValue("indisprimary", key.kind() == Kind.PRIMARY_KEY)
-        .setValue("indimmediate", key.timing() == Timing.NOT_DEFERRABLE)
-        .setValue("indkey", formatNumbers(key.columnNames(), " "))
+        .setValue("indnullsnotdistinct", constraint.nullsNotDistinct())
+        .setValue("indisprimary", constraint.kind() == Kind.PRIMARY_KEY)
+        .setValue("indimmediate", constraint.timing() == Timing.NOT_DEFERRABLE)
+        .setValue("indkey", formatNumbers(constraint.columnNames(), " "))
         .setValue("indcollation", zeros)
         .setValue("indclass", zeros)
         .setValue("indoption", zeros)
         .setValue("inddef", definition)
         .setValue("schemaname", relation.schema())
         .setValue("tablename", table.name())
-        .setValue("indexname", key.name())
+        .setValue("indexname", constraint.name())
         .setValue("indexdef", definition);
+  }
+
+  /** Returns the parenthesized text of a CHECK. */
+  String formatCondition() {
+    return "(" + constraint.formatCondition(Identifiers::quoteName) + ")";
+  }
+
+  private String formatNullsClause() {
+    return constraint.nullsNotDistinct() ? " NULLS NOT DISTINCT" : "";
   }
 
   private String formatDefinition() {
     StringBuilder text =
-        new StringBuilder(key.kind().formatKeyword() + " " + formatNames(key.columnNames()));
-    Reference reference = key.reference();
+        new StringBuilder(constraint.kind().formatKeyword() + formatNullsClause() + " ")
+            .append(
+                constraint.condition() == null
+                    ? formatNames(constraint.columnNames())
+                    : formatCondition());
+    Reference reference = constraint.reference();
     if (reference != null) {
-      ListedKey unique = getUniqueKey();
+      ListedConstraint unique = getUniqueKey();
       Relation target = unique.relation;
       text.append(" REFERENCES ")
           .append(
@@ -169,10 +198,15 @@ record ListedKey(ObjectListing objects, Relation relation, Table table, KeyConst
           .append(formatAction("DELETE", reference.rules().onDelete()));
     }
     return text
-        + switch (key.timing()) {
+        + switch (constraint.timing()) {
           case NOT_DEFERRABLE -> "";
           case DEFERRABLE -> " DEFERRABLE";
           case INITIALLY_DEFERRED -> " DEFERRABLE INITIALLY DEFERRED";
+        }
+        + switch (constraint.enforcement()) {
+          case NOT_ENFORCED -> reference == null ? " NOT ENFORCED" : "";
+          case NOT_VALID -> " NOT VALID";
+          case ENFORCED -> "";
         };
   }
 
