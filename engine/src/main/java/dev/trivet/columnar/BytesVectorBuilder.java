@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** Builds a {@link BytesVector}. */
 public final class BytesVectorBuilder extends VectorBuilder {
+  /** Fewer rows of a dictionary do not repay an array of their codes. */
+  private static final int MIN_GATHERED_ROW_COUNT = 16;
+
   private byte[] data;
   private int[] offsets;
 
@@ -116,6 +119,10 @@ public final class BytesVectorBuilder extends VectorBuilder {
 
   @Override
   public void appendRange(Vector source, int start, int end) {
+    if (source instanceof DictionaryVector coded && end - start >= MIN_GATHERED_ROW_COUNT) {
+      appendEntries(coded, start, end);
+      return;
+    }
     if (!(source instanceof BytesVector flat) || flat.nulls() != null || start >= end) {
       super.appendRange(source, start, end);
       return;
@@ -157,14 +164,40 @@ public final class BytesVectorBuilder extends VectorBuilder {
         ends[firstRow + 1 + i] = 0;
       }
     }
+    copyRows(flat, rows, start, count);
+  }
+
+  private void appendEntries(DictionaryVector source, int start, int end) {
+    int count = end - start;
+    reserveOffsets(rowCount + count);
+    int[] sourceOffsets = source.dictionary().entries().offsets();
+    int[] codes = new int[count];
+    for (int i = 0; i < count; i++) {
+      if (source.isNull(start + i)) {
+        markNull(rowCount + i);
+        offsets[rowCount + 1 + i] = 0;
+      } else {
+        codes[i] = (int) source.codes()[start + i];
+        offsets[rowCount + 1 + i] = sourceOffsets[codes[i] + 1] - sourceOffsets[codes[i]];
+      }
+    }
+    copyRows(source.dictionary().entries(), codes, 0, count);
+  }
+
+  /** Appends {@code count} of {@code rows}, whose lengths are in place of their end offsets. */
+  private void copyRows(BytesVector source, int[] rows, int start, int count) {
+    int firstRow = rowCount;
+    int[] ends = offsets;
     for (int row = firstRow; row < firstRow + count; row++) {
       ends[row + 1] = Math.addExact(ends[row + 1], ends[row]);
     }
     reserveData(ends[firstRow + count]);
+    byte[] sourceData = source.data();
+    int[] sourceOffsets = source.offsets();
     for (int i = 0; i < count; i++) {
       int offset = ends[firstRow + i];
       ByteRanges.copyWithOverrun(
-          flat.data(),
+          sourceData,
           sourceOffsets[rows[start + i]],
           data,
           offset,

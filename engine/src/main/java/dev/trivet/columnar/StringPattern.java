@@ -23,14 +23,27 @@ public record StringPattern(List<Bytes> alphabets, Bytes lengths) {
   /** Every row takes all bits, so more could exceed an average string with its offset. */
   private static final int MAX_BIT_COUNT = 128;
 
+  private static final int SAMPLE_ROW_COUNT = 4096;
+
   /** Returns the pattern of the non-NULL rows, or null if it would be too long or too wide. */
   public static @Nullable StringPattern find(ByteStringVector strings, int rowCount) {
     boolean[] hasByte = new boolean[MAX_LENGTH * BYTE_VALUE_COUNT];
     boolean[] hasLength = new boolean[BYTE_VALUE_COUNT];
+    // A pattern only widens, so the first rows refute most.
+    int sampleRowCount = Math.min(rowCount, SAMPLE_ROW_COUNT);
+    StringPattern pattern = addRows(strings, 0, sampleRowCount, hasByte, hasLength);
+    return pattern == null || sampleRowCount == rowCount
+        ? pattern
+        : addRows(strings, sampleRowCount, rowCount, hasByte, hasLength);
+  }
+
+  /** Flags the rows' bytes and lengths, and returns the pattern of all flags. */
+  private static @Nullable StringPattern addRows(
+      ByteStringVector strings, int startRow, int endRow, boolean[] hasByte, boolean[] hasLength) {
     byte[] data = strings.data();
-    int maxLength = 0;
-    for (int row = 0; row < rowCount; row++) {
-      if (strings.isNull(row)) {
+    boolean[] nulls = strings.nulls();
+    for (int row = startRow; row < endRow; row++) {
+      if (nulls != null && nulls[row]) {
         continue;
       }
       int start = strings.getStart(row);
@@ -39,15 +52,28 @@ public record StringPattern(List<Bytes> alphabets, Bytes lengths) {
         return null;
       }
       hasLength[length] = true;
-      maxLength = Math.max(maxLength, length);
-      for (int position = 0; position < length; position++) {
-        hasByte[position * BYTE_VALUE_COUNT + Byte.toUnsignedInt(data[start + position])] = true;
-      }
+      flagBytes(data, start, length, hasByte);
     }
+    Bytes lengths = listBytes(hasLength, 0);
     return create(
-        maxLength,
+        lengths.data().length == 0 ? 0 : lengths.data()[lengths.data().length - 1],
         position -> listBytes(hasByte, position * BYTE_VALUE_COUNT),
-        listBytes(hasLength, 0));
+        lengths);
+  }
+
+  /** Takes four bytes in each step, because the compiler's loops start slowly. */
+  private static void flagBytes(byte[] data, int start, int length, boolean[] hasByte) {
+    int offset = start;
+    int index = 0;
+    for (; offset + 4 <= start + length; offset += 4, index += 4 * BYTE_VALUE_COUNT) {
+      hasByte[index + (data[offset] & 0xFF)] = true;
+      hasByte[index + BYTE_VALUE_COUNT + (data[offset + 1] & 0xFF)] = true;
+      hasByte[index + 2 * BYTE_VALUE_COUNT + (data[offset + 2] & 0xFF)] = true;
+      hasByte[index + 3 * BYTE_VALUE_COUNT + (data[offset + 3] & 0xFF)] = true;
+    }
+    for (; offset < start + length; offset++, index += BYTE_VALUE_COUNT) {
+      hasByte[index + (data[offset] & 0xFF)] = true;
+    }
   }
 
   /** Returns the approximate heap size. */

@@ -6,14 +6,17 @@ import dev.hardwood.reader.ColumnReader;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchGatherer;
 import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.Keys;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.columnar.encoding.LongRange;
 import dev.trivet.copy.FieldParser;
 import dev.trivet.copy.ValueErrors;
 import dev.trivet.expression.Casts;
@@ -21,6 +24,7 @@ import dev.trivet.expression.ExpressionCompiler;
 import dev.trivet.expression.datetime.DateTimes;
 import dev.trivet.expression.kernel.CompiledExpression;
 import dev.trivet.expression.text.TextFormat;
+import dev.trivet.expression.value.Strings;
 import dev.trivet.expression.value.TypeRanges;
 import dev.trivet.plan.Column;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
@@ -244,7 +248,9 @@ final class ColumnConverter {
     long minimum = TypeRanges.getMinimum(type);
     long maximum = TypeRanges.getMaximum(type);
     long[] values = vector.values();
-    for (int row = 0; row < rowCount; row++) {
+    LongRange range = LongRange.compute(values, null, 0, rowCount);
+    boolean hasOutlier = range.minimum() < minimum || range.maximum() > maximum;
+    for (int row = 0; hasOutlier && row < rowCount; row++) {
       if ((values[row] < minimum || values[row] > maximum) && !vector.isNull(row)) {
         throw new TrivetException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, type + " out of range");
       }
@@ -258,6 +264,9 @@ final class ColumnConverter {
     VectorBuilder builder = VectorBuilder.create(type);
     return batch -> {
       ByteStringVector strings = (ByteStringVector) batch.getColumn(0);
+      if (nullText.length == 0 && isStoredUnchanged(type, strings, batch.rowCount())) {
+        return strings;
+      }
       builder.clear();
       for (int row = 0; row < batch.rowCount(); row++) {
         if (strings.isNull(row)
@@ -276,6 +285,20 @@ final class ColumnConverter {
         }
       }
       return builder.build();
+    };
+  }
+
+  /** Tests all strings at once, which suffices for ASCII text within the length of its type. */
+  private static boolean isStoredUnchanged(DataType type, ByteStringVector strings, int rowCount) {
+    if (type.kind() != Kind.VARCHAR && type.kind() != Kind.TEXT) {
+      return false;
+    }
+    return switch (strings) {
+      case DictionaryVector coded ->
+          isStoredUnchanged(type, coded.dictionary().entries(), coded.dictionary().size());
+      case BytesVector flat ->
+          Strings.isAsciiWithoutZero(flat.data(), flat.offsets()[0], flat.offsets()[rowCount])
+              && (type.precision() <= 0 || flat.findMaxLength(rowCount) <= type.precision());
     };
   }
 

@@ -3,11 +3,14 @@ package dev.trivet.loader;
 import dev.hardwood.Validity;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.BinaryDictionary;
 import dev.hardwood.reader.BinaryValues;
 import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.Interval;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.SqlState;
@@ -31,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 final class ParquetDecoder {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
 
+  /** Each batch checks all entries of its dictionary, so a larger one would save nothing. */
+  private static final int MAX_DICTIONARY_SIZE = 1024;
+
+  private static final int MAX_DICTIONARY_BYTES = 32 << 10;
+
   private final ColumnSchema schema;
   private final @Nullable LogicalType logicalType;
   private final @Nullable TimeUnit durationUnit;
@@ -41,6 +49,8 @@ final class ParquetDecoder {
   private long[] values = new long[0];
   private boolean[] nullFlags = new boolean[0];
   private int truncatedRow;
+  private @Nullable BinaryDictionary sourceDictionary;
+  private @Nullable Dictionary dictionary;
 
   ParquetDecoder(ParquetColumn column) {
     schema = column.schema();
@@ -80,7 +90,8 @@ final class ParquetDecoder {
           });
     }
     if (isBinary) {
-      return decodeBinary(reader.getBinaryValues(), nulls, start, rowCount);
+      DictionaryVector coded = tryDecodeCodes(reader, nulls, start, rowCount);
+      return coded != null ? coded : decodeBinary(reader.getBinaryValues(), nulls, start, rowCount);
     }
     copyPrimitives(reader, start, rowCount);
     TimeUnit unit = durationUnit;
@@ -174,6 +185,40 @@ final class ParquetDecoder {
   private TrivetException createCorruption(String problem) {
     return new TrivetException(
         SqlState.DATA_CORRUPTED, "column \"%s\" has %s".formatted(schema.fieldPath(), problem));
+  }
+
+  /** Returns null unless the rows are text from a small dictionary. */
+  @SuppressWarnings("ReferenceEquality") // Hardwood gives each dictionary one instance.
+  private @Nullable DictionaryVector tryDecodeCodes(
+      ColumnReader reader, boolean @Nullable [] nulls, int start, int rowCount) {
+    BinaryDictionary source = type.isString() ? reader.getBinaryDictionary() : null;
+    if (source == null || source.size() == 0 || source.size() > MAX_DICTIONARY_SIZE) {
+      return null;
+    }
+    if (source != sourceDictionary) {
+      sourceDictionary = source;
+      dictionary = tryCopyDictionary(source);
+    }
+    if (dictionary == null) {
+      return null;
+    }
+    int[] ids = reader.getDictionaryIds();
+    for (int row = 0; row < rowCount; row++) {
+      values[row] = Math.max(0, ids[start + row]); // The id of NULL is -1.
+    }
+    return new DictionaryVector(values, dictionary, nulls);
+  }
+
+  private static @Nullable Dictionary tryCopyDictionary(BinaryDictionary source) {
+    BytesVectorBuilder entries = new BytesVectorBuilder();
+    for (int id = 0; id < source.size(); id++) {
+      byte[] entry = source.getBinary(id);
+      if (entry.length > MAX_DICTIONARY_BYTES - entries.getStringBytes()) {
+        return null;
+      }
+      entries.append(entry);
+    }
+    return new Dictionary(entries.build(), source.size());
   }
 
   private Vector decodeBinary(

@@ -9,6 +9,7 @@ import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class BatchCodec {
   private static final int HAS_NULLS = 1;
   private static final int HAS_DICTIONARY = 2;
+  private static final boolean[] FLAGS = {false, true};
 
   private BatchCodec() {}
 
@@ -61,12 +63,40 @@ public final class BatchCodec {
 
   /** Returns a batch of only the column at {@code columnIndex}, which has {@code type}. */
   public static Batch decodeColumn(DataType type, int columnIndex, byte[] bytes) {
+    int rowCount = getRowCount(bytes);
+    return new Batch(rowCount, readVector(type, rowCount, findColumn(columnIndex, bytes)));
+  }
+
+  /**
+   * Decodes a column of longs into {@code values} and {@code nulls}, from index {@code offset}.
+   * Returns false if no row is NULL.
+   */
+  public static boolean decodeLongs(
+      int columnIndex, byte[] bytes, long[] values, boolean[] nulls, int offset) {
+    int rowCount = getRowCount(bytes);
+    ByteInput input = findColumn(columnIndex, bytes);
+    input.skipBytes(Integer.BYTES);
+    if ((input.readByte() & HAS_NULLS) == 0) {
+      Arrays.fill(nulls, offset, offset + rowCount, false);
+      BitPacking.readFrame(input, values, offset, rowCount);
+      return false;
+    }
+    readNulls(rowCount, input, nulls, offset);
+    readNullableLongs(nulls, rowCount, input, values, offset);
+    return true;
+  }
+
+  public static int getRowCount(byte[] bytes) {
+    return new ByteInput(bytes, 0).readVarInt();
+  }
+
+  private static ByteInput findColumn(int columnIndex, byte[] bytes) {
     ByteInput input = new ByteInput(bytes, 0);
-    int rowCount = input.readVarInt();
+    int _ = input.readVarInt();
     for (int column = 0; column < columnIndex; column++) {
       input.skipBytes(input.readInt());
     }
-    return new Batch(rowCount, readVector(type, rowCount, input));
+    return input;
   }
 
   /** Returns a reader of the columns {@code columnIndexes} of consecutive batches. */
@@ -99,10 +129,7 @@ public final class BatchCodec {
         vector instanceof DictionaryVector coded && coded.dictionary().size() < rowCount;
     output.writeByte((nulls == null ? 0 : HAS_NULLS) | (keepsDictionary ? HAS_DICTIONARY : 0));
     if (nulls != null) {
-      for (int row = 0; row < rowCount; row++) {
-        output.writeBits(nulls[row] ? 1 : 0, 1);
-      }
-      output.flushBits();
+      writeNulls(nulls, rowCount, scratch, output);
     }
     switch (vector) {
       case LongVector longs -> writeLongs(longs.values(), nulls, rowCount, scratch, output);
@@ -113,6 +140,13 @@ public final class BatchCodec {
       }
       case ByteStringVector strings -> writeStrings(strings, rowCount, scratch, output);
     }
+  }
+
+  private static void writeNulls(boolean[] nulls, int rowCount, long[] scratch, ByteOutput output) {
+    for (int row = 0; row < rowCount; row++) {
+      scratch[row] = nulls[row] ? 1 : 0;
+    }
+    output.writeFields(scratch, 0, rowCount, 0, 1);
   }
 
   private static void writeLongs(
@@ -131,11 +165,18 @@ public final class BatchCodec {
 
   private static void writeStrings(
       ByteStringVector strings, int rowCount, long[] lengths, ByteOutput output) {
+    long totalLength = 0;
     for (int row = 0; row < rowCount; row++) {
       lengths[row] = strings.isNull(row) ? 0 : strings.getEnd(row) - strings.getStart(row);
+      totalLength += lengths[row];
     }
     BitPacking.writeFrame(lengths, rowCount, output);
     byte[] data = strings.data();
+    if (strings instanceof BytesVector flat
+        && flat.offsets()[rowCount] - flat.offsets()[0] == totalLength) {
+      output.writeBytes(data, flat.offsets()[0], (int) totalLength);
+      return;
+    }
     for (int row = 0; row < rowCount; row++) {
       output.writeBytes(data, strings.getStart(row), (int) lengths[row]);
     }
@@ -144,7 +185,10 @@ public final class BatchCodec {
   private static Vector readVector(DataType type, int rowCount, ByteInput input) {
     input.skipBytes(Integer.BYTES);
     int flags = input.readByte();
-    boolean[] nulls = (flags & HAS_NULLS) == 0 ? null : readNulls(rowCount, input);
+    boolean[] nulls = (flags & HAS_NULLS) == 0 ? null : new boolean[rowCount];
+    if (nulls != null) {
+      readNulls(rowCount, input, nulls, 0);
+    }
     if (type.isLong()) {
       return new LongVector(readLongs(nulls, rowCount, input), nulls);
     }
@@ -156,28 +200,39 @@ public final class BatchCodec {
     return new DictionaryVector(readLongs(nulls, rowCount, input), dictionary, nulls);
   }
 
-  private static boolean[] readNulls(int rowCount, ByteInput input) {
-    boolean[] nulls = new boolean[rowCount];
+  private static void readNulls(int rowCount, ByteInput input, boolean[] nulls, int offset) {
+    byte[] data = input.data;
+    int start = input.position;
     for (int row = 0; row < rowCount; row++) {
-      nulls[row] = ((input.data[input.position + (row >>> 3)] >>> (row & 7)) & 1) != 0;
+      // A table, because the compiler turns a comparison into an unpredictable branch.
+      nulls[offset + row] = FLAGS[(data[start + (row >>> 3)] >>> (row & 7)) & 1];
     }
     input.skipBytes(Math.ceilDiv(rowCount, Byte.SIZE));
-    return nulls;
   }
 
   private static long[] readLongs(boolean @Nullable [] nulls, int rowCount, ByteInput input) {
     long[] values = new long[rowCount];
-    int nullCount = 0;
-    for (int row = 0; nulls != null && row < rowCount; row++) {
-      nullCount += nulls[row] ? 1 : 0;
-    }
-    // The values go to the end of the array, so that they can spread forward in place.
-    BitPacking.readFrame(input, values, nullCount, rowCount - nullCount);
-    for (int row = 0, next = nullCount; nulls != null && row < next && next < rowCount; row++) {
-      values[row] = values[next];
-      next += nulls[row] ? 0 : 1;
+    if (nulls == null) {
+      BitPacking.readFrame(input, values, 0, rowCount);
+    } else {
+      readNullableLongs(nulls, rowCount, input, values, 0);
     }
     return values;
+  }
+
+  private static void readNullableLongs(
+      boolean[] nulls, int rowCount, ByteInput input, long[] values, int offset) {
+    int end = offset + rowCount;
+    int next = offset;
+    for (int row = offset; row < end; row++) {
+      next += nulls[row] ? 1 : 0;
+    }
+    // The values go to the end of the range, so that they can spread forward in place.
+    BitPacking.readFrame(input, values, next, end - next);
+    for (int row = offset; row < next && next < end; row++) {
+      values[row] = values[next];
+      next += 1 - (nulls[row] ? 1 : 0);
+    }
   }
 
   private static BytesVector readStrings(

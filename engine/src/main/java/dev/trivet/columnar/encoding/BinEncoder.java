@@ -21,24 +21,24 @@ final class BinEncoder implements ValueEncoder {
   private final @Nullable SymbolEncoder symbolEncoder;
 
   /** Overwrites the values of NULL rows. */
-  BinEncoder(PagedLongs input, SortedValues sorted, BinSelector bins) {
+  BinEncoder(PagedLongs input, ValueHistogram histogram, BinSelector bins) {
     values = input.values();
     boolean[] nulls = input.nulls();
     int count = input.getRowCount();
     binCount = bins.getBinCount();
-    hasNulls = sorted.getValueCount() < count;
+    hasNulls = histogram.getValueCount() < count;
     int[] symbolCounts = new int[binCount + (hasNulls ? 1 : 0)];
     binMinimums = new long[symbolCounts.length];
     binWidths = new int[symbolCounts.length];
-    symbols = sorted.assignSymbols(bins.listStarts());
+    symbols = symbolCounts.length == 1 ? new short[0] : histogram.assignSymbols(bins.listStarts());
     for (int bin = 0; bin < binCount; bin++) {
       binMinimums[bin] = bins.getMinimum(bin);
       binWidths[bin] = bins.getWidth(bin);
-      symbolCounts[bin] = bins.getStart(bin + 1) - bins.getStart(bin);
+      symbolCounts[bin] = histogram.countRows(bins.getStart(bin), bins.getStart(bin + 1));
     }
     if (nulls != null && hasNulls) {
-      symbolCounts[binCount] = count - sorted.getValueCount();
-      assignNullSymbol(nulls);
+      symbolCounts[binCount] = count - histogram.getValueCount();
+      clearNullValues(nulls);
     }
     maxWidth = Arrays.stream(binWidths).max().orElseThrow();
     weights = symbolCounts.length > 1 ? SymbolWeights.fromCounts(symbolCounts) : null;
@@ -47,9 +47,10 @@ final class BinEncoder implements ValueEncoder {
 
   /** Writes the first {@code count} values with a model of their own. */
   static void writeList(long[] values, int count, ByteOutput output) {
-    SortedValues sorted = new SortedValues(values, null, count, new RadixSorter());
+    ValueHistogram histogram = new ValueHistogram(values, null, count, new RadixSorter());
     BinEncoder encoder =
-        new BinEncoder(PagedLongs.of(values, null, count, count), sorted, sorted.selectBins());
+        new BinEncoder(
+            PagedLongs.of(values, null, count, count), histogram, new BinSelector(histogram));
     encoder.writeModel(output);
     encoder.writeValues(0, count, output);
   }
@@ -77,9 +78,11 @@ final class BinEncoder implements ValueEncoder {
 
   @Override
   public void writeValues(int start, int end, ByteOutput output) {
-    if (symbolEncoder != null) {
-      symbolEncoder.encode(symbols, start, end, output);
+    if (symbolEncoder == null) {
+      output.writeFields(values, start, end, binMinimums[0], binWidths[0]);
+      return;
     }
+    symbolEncoder.encode(symbols, start, end, output);
     if (maxWidth > ByteOutput.MAX_SINGLE_STORE_WIDTH) {
       for (int row = start; row < end; row++) {
         output.writeBits(values[row] - binMinimums[symbols[row]], binWidths[symbols[row]]);
@@ -97,13 +100,12 @@ final class BinEncoder implements ValueEncoder {
       fields[i] =
           ((values[start + i] - binMinimums[symbol]) << ByteOutput.TAG_BITS) | binWidths[symbol];
     }
-    output.writeTaggedFields(fields, count);
+    output.writeTaggedFields(fields, 0, count);
   }
 
-  private void assignNullSymbol(boolean[] nulls) {
+  private void clearNullValues(boolean[] nulls) {
     for (int row = 0; row < symbols.length; row++) {
-      symbols[row] = nulls[row] ? (short) binCount : symbols[row];
-      values[row] = nulls[row] ? 0 : values[row];
+      values[row] &= (nulls[row] ? 1 : 0) - 1;
     }
   }
 }

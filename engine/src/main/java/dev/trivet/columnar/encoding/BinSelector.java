@@ -23,13 +23,13 @@ final class BinSelector {
 
   private static final double BITS_PER_NAT = 1 / StrictMath.log(2);
   private static final int MIN_SPLIT_COUNT = 4;
+  private static final int MIN_SPLIT_BITS_PER_STATE_ROW = 4;
 
   /** Replicas must choose alike, which needs StrictMath, and that is too slow for every bin. */
   private static final double[] LOGS =
       IntStream.range(0, 4096).mapToDouble(StrictMath::log).toArray();
 
-  private final long[] values;
-  private final int[] order;
+  private final ValueHistogram histogram;
   private final int count;
   private final double rowsPerState;
   private final double logCount;
@@ -39,28 +39,27 @@ final class BinSelector {
   private int binCount;
   private double bitCount;
 
-  /** Selects bins for {@code values[order[i]]}, which ascend for {@code i} below {@code count}. */
-  BinSelector(long[] values, int[] order, int count) {
-    this.values = values;
-    this.order = order;
-    this.count = count;
+  BinSelector(ValueHistogram histogram) {
+    this.histogram = histogram;
+    count = histogram.getValueCount();
+    int cellCount = histogram.getCellCount();
     rowsPerState = (double) count / (1 << SymbolWeights.MAX_STATE_BITS);
     logCount = computeLog(count);
     logRowsPerState = logCount - SymbolWeights.MAX_STATE_BITS / BITS_PER_NAT;
     if (count == 0) {
       return;
     }
-    bitCount = selectBins(0, count);
+    bitCount = selectBins(0, cellCount);
     while (binCount > MAX_BIN_COUNT) {
       binCount = 0;
       binPenaltyBits *= 3;
-      bitCount = selectBins(0, count);
+      bitCount = selectBins(0, cellCount);
     }
-    double singleBinBits = (double) count * getWidth(0, count);
+    double singleBinBits = (double) count * getWidth(0, cellCount);
     if (singleBinBits <= bitCount * SINGLE_BIN_TOLERANCE) {
       binCount = 1;
       bitCount = singleBinBits;
-    } else {
+    } else if (histogram.isExact() && cellCount <= MAX_BIN_COUNT) {
       preferDictionary();
     }
   }
@@ -74,15 +73,15 @@ final class BinSelector {
     return bitCount;
   }
 
-  /** Returns the sorted position of the bin's first value, or the value count after the last. */
+  /** Returns the bin's first cell, or the cell count after the last. */
   int getStart(int bin) {
-    return bin == binCount ? count : binStarts[bin];
+    return bin == binCount ? histogram.getCellCount() : binStarts[bin];
   }
 
-  /** Returns {@link #getStart} of each bin, and then the value count. */
+  /** Returns {@link #getStart} of each bin, and then the cell count. */
   int[] listStarts() {
     int[] starts = Arrays.copyOf(binStarts, binCount + 1);
-    starts[binCount] = count;
+    starts[binCount] = histogram.getCellCount();
     return starts;
   }
 
@@ -95,37 +94,28 @@ final class BinSelector {
   }
 
   private int getWidth(int start, int end) {
-    return BitPacking.getWidth(getValue(end - 1) - getValue(start));
+    return BitPacking.getWidth(histogram.getMaximum(end - 1) - getValue(start));
   }
 
   /** Replaces the bins with one for each distinct value, if that costs little more. */
   private void preferDictionary() {
-    int[] starts = new int[Math.min(count, MAX_BIN_COUNT) + 1];
-    int distinctCount = 0;
     double dictionaryBits = 0;
-    for (int start = 0; start < count; start = starts[++distinctCount]) {
-      if (distinctCount == MAX_BIN_COUNT || dictionaryBits > bitCount * DICTIONARY_TOLERANCE) {
+    for (int cell = 0; cell < histogram.getCellCount(); cell++) {
+      dictionaryBits += estimateBits(cell, cell + 1);
+      if (dictionaryBits > bitCount * DICTIONARY_TOLERANCE) {
         return;
       }
-      int end = start + 1;
-      while (end < count && getValue(end) == getValue(start)) {
-        end++;
-      }
-      starts[distinctCount + 1] = end;
-      dictionaryBits += estimateBits(start, end);
     }
-    if (dictionaryBits <= bitCount * DICTIONARY_TOLERANCE) {
-      binStarts = starts;
-      binCount = distinctCount;
-      bitCount = dictionaryBits;
-    }
+    binCount = histogram.getCellCount();
+    binStarts = IntStream.range(0, binCount).toArray();
+    bitCount = dictionaryBits;
   }
 
-  /** Appends the cheapest bins for the sorted positions from start up to end; returns the cost. */
+  /** Appends the cheapest bins for the cells from start up to end; returns the cost. */
   private double selectBins(int start, int end) {
     int firstBin = binCount;
     double mergedBits = estimateBits(start, end);
-    if (end - start >= MIN_SPLIT_COUNT && getValue(start) != getValue(end - 1)) {
+    if (end - start > 1 && maySplitGain(start, end)) {
       int middle = findSplit(start, end);
       double splitBits = selectBins(start, middle) + selectBins(middle, end);
       if (splitBits < mergedBits) {
@@ -140,7 +130,14 @@ final class BinSelector {
     return mergedBits;
   }
 
-  /** Returns the first position whose value has the highest bit in which the range differs. */
+  /** Another bin takes a state and a model entry, which the saved offset bits must outweigh. */
+  private boolean maySplitGain(int start, int end) {
+    int rowCount = histogram.countRows(start, end);
+    return rowCount >= MIN_SPLIT_COUNT
+        && (double) rowCount * getWidth(start, end) > MIN_SPLIT_BITS_PER_STATE_ROW * rowsPerState;
+  }
+
+  /** Returns the first cell whose value has the highest bit in which the range differs. */
   private int findSplit(int start, int end) {
     long origin = getValue(0);
     long bit = Long.highestOneBit((getValue(start) - origin) ^ (getValue(end - 1) - origin));
@@ -158,7 +155,7 @@ final class BinSelector {
   }
 
   private double estimateBits(int start, int end) {
-    int rowCount = end - start;
+    int rowCount = histogram.countRows(start, end);
     int width = getWidth(start, end);
     // A bin takes at least one state, and its unused probability lengthens all other symbols.
     double effectiveCount = Math.max(rowCount, rowsPerState);
@@ -166,15 +163,16 @@ final class BinSelector {
         (rowCount * (logCount - (rowCount < rowsPerState ? logRowsPerState : computeLog(rowCount)))
                 + (effectiveCount - rowCount))
             * BITS_PER_NAT;
-    int gapWidth = start == 0 ? 0 : BitPacking.getWidth(getValue(start) - getValue(start - 1) - 1);
+    int gapWidth =
+        start == 0 ? 0 : BitPacking.getWidth(getValue(start) - histogram.getMaximum(start - 1) - 1);
     int modelBits =
         2 * (gapWidth + width + BitPacking.getWidth(width))
             + 2 * BitPacking.getWidth((long) (rowCount / Math.max(rowsPerState, 1)));
     return (double) rowCount * width + symbolBits + modelBits + binPenaltyBits;
   }
 
-  private long getValue(int position) {
-    return values[order[position]];
+  private long getValue(int cell) {
+    return histogram.getMinimum(cell);
   }
 
   private static double computeLog(int value) {

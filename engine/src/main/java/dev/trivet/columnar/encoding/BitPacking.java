@@ -50,44 +50,25 @@ final class BitPacking {
 
   /** Writes the first {@code count} values as their minimum, a width and the differences. */
   static void writeFrame(long[] values, int count, ByteOutput output) {
-    long minimum = count == 0 ? 0 : values[0];
-    long maximum = minimum;
-    for (int i = 1; i < count; i++) {
-      minimum = Math.min(minimum, values[i]);
-      maximum = Math.max(maximum, values[i]);
-    }
-    int width = getWidth(maximum - minimum);
+    LongRange range = LongRange.compute(values, null, 0, count);
+    long minimum = count == 0 ? 0 : range.minimum();
+    int width = getWidth(range.getSpan());
     long divisor =
         width < MIN_DIVIDED_WIDTH || width == Long.SIZE
             ? 1
-            : findDivisor(values, count, minimum, maximum - minimum);
+            : CommonDivisor.findDivisor(values, null, count, minimum);
     output.writeSignedVarLong(minimum);
     if (divisor == 1) {
       output.writeByte(width);
-      output.writeFields(values, count, minimum, width);
+      output.writeFields(values, 0, count, minimum, width);
       return;
     }
     long[] quotients = new long[count];
-    for (int i = 0; i < count; i++) {
-      quotients[i] = (values[i] - minimum) / divisor;
-    }
-    width = getWidth((maximum - minimum) / divisor);
+    CommonDivisor.divideValues(values, count, minimum, divisor, quotients);
+    width = getWidth(range.getSpan() / divisor);
     output.writeByte(width | HAS_DIVISOR);
-    output.writeFields(quotients, count, 0, width);
+    output.writeFields(quotients, 0, count, 0, width);
     output.writeVarLong(divisor);
-  }
-
-  /** Returns the greatest common divisor of the differences from {@code minimum}. */
-  private static long findDivisor(long[] values, int count, long minimum, long range) {
-    long divisor = range;
-    for (int i = 0; i < count && divisor > 1; i++) {
-      for (long remainder = (values[i] - minimum) % divisor; remainder != 0; ) {
-        long next = divisor % remainder;
-        divisor = remainder;
-        remainder = next;
-      }
-    }
-    return divisor;
   }
 
   /** Reads what {@link #writeFrame} wrote into {@code values}, from index {@code offset}. */

@@ -17,7 +17,7 @@ public record BitRowCodec(RowLayout layout, int skippedBitCount) {
     for (int word = 0; word < words.length; word++) {
       int width = getWidth(word);
       extractFields(words[word], rowCount, getShift(word), -1L >>> -width);
-      output.writeFields(words[word], rowCount, 0, width);
+      output.writeFields(words[word], 0, rowCount, 0, width);
     }
     output.writePadding();
   }

@@ -57,6 +57,14 @@ public final class ByteOutput {
     size += length;
   }
 
+  void writeShorts(short[] values, int start, int end) {
+    reserveBytes((end - start) * Short.BYTES);
+    for (int i = start; i < end; i++) {
+      BitPacking.SHORT_VIEW.set(data, size + (i - start) * Short.BYTES, values[i]);
+    }
+    size += (end - start) * Short.BYTES;
+  }
+
   /** Writes an unsigned value in groups of seven bits. */
   public void writeVarLong(long value) {
     long remaining = value;
@@ -86,25 +94,23 @@ public final class ByteOutput {
     }
   }
 
-  /** Appends the differences of {@code count} values from {@code base}, then ends the byte. */
-  void writeFields(long[] values, int count, long base, int width) {
+  /** Appends the differences of the values from {@code base}, then ends the byte. */
+  void writeFields(long[] values, int start, int end, long base, int width) {
     if (width > MAX_SINGLE_STORE_WIDTH) {
-      for (int i = 0; i < count; i++) {
-        writeBits(values[i] - base, width);
-      }
+      writeWideFields(values, start, end, base, width);
     } else if (width > 0) {
-
-      int pairedCount = 2 * width > MAX_SINGLE_STORE_WIDTH ? 0 : count & -2;
-      long[] fields = getFieldBuffer(Math.min(count, FIELD_BUFFER_LENGTH));
-      for (int start = 0; start < pairedCount; start += 2 * FIELD_BUFFER_LENGTH) {
-        int length = Math.min(FIELD_BUFFER_LENGTH, (pairedCount - start) / 2);
-        for (int i = 0; i < length; i++) {
-          fields[i] =
-              (values[start + 2 * i] - base) | ((values[start + 2 * i + 1] - base) << width);
-        }
-        writeNarrowFields(fields, 0, length, 0, 2 * width);
+      reserveBytes(Math.toIntExact((long) (end - start) * width / Byte.SIZE + 2 * Long.BYTES));
+      int next = start;
+      if (4 * width <= MAX_SINGLE_STORE_WIDTH) {
+        next += (end - start) & -4;
+        writeFieldQuadruples(values, start, next, base, width);
+      } else if (2 * width <= MAX_SINGLE_STORE_WIDTH) {
+        next += (end - start) & -2;
+        writeFieldPairs(values, start, next, base, width);
       }
-      writeNarrowFields(values, pairedCount, count, base, width);
+      for (; next < end; next++) {
+        writeNarrowBits(values[next] - base, width);
+      }
     }
     flushBits();
   }
@@ -121,13 +127,13 @@ public final class ByteOutput {
    * Appends fields of the form {@code value << TAG_BITS | width}, each of at most {@link
    * #MAX_SINGLE_STORE_WIDTH} bits. Unlike {@link #writeBits}, it keeps its state in registers.
    */
-  void writeTaggedFields(long[] fields, int count) {
-    reserveBytes((count + 1) * Long.BYTES);
+  void writeTaggedFields(long[] fields, int start, int end) {
+    reserveBytes((end - start + 1) * Long.BYTES);
     byte[] target = data;
     int position = size;
     long bits = pendingBits;
     int bitCount = pendingBitCount;
-    for (int i = 0; i < count; i++) {
+    for (int i = start; i < end; i++) {
       bits |= fields[i] >>> TAG_BITS << bitCount;
       bitCount += (int) fields[i] & ((1 << TAG_BITS) - 1);
       BitPacking.LONG_VIEW.set(target, position, bits);
@@ -155,15 +161,18 @@ public final class ByteOutput {
     writeNarrowBits(0, -pendingBitCount & 7);
   }
 
-  private void writeNarrowFields(long[] values, int start, int end, long base, int width) {
-    reserveBytes(Math.toIntExact((long) (end - start) * width / Byte.SIZE + 2 * Long.BYTES));
+  private void writeFieldQuadruples(long[] values, int start, int end, long base, int width) {
     byte[] target = data;
     int position = size;
     long bits = pendingBits;
     int bitCount = pendingBitCount;
-    for (int i = start; i < end; i++) {
-      bits |= (values[i] - base) << bitCount;
-      bitCount += width;
+    for (int i = start; i < end; i += 4) {
+      bits |=
+          ((values[i] - base)
+                  | ((values[i + 1] - base) << width)
+                  | (((values[i + 2] - base) | ((values[i + 3] - base) << width)) << (2 * width)))
+              << bitCount;
+      bitCount += 4 * width;
       BitPacking.LONG_VIEW.set(target, position, bits);
       position += bitCount >>> 3;
       bits >>>= bitCount & ~7;
@@ -172,6 +181,37 @@ public final class ByteOutput {
     size = position;
     pendingBits = bits;
     pendingBitCount = bitCount;
+  }
+
+  private void writeFieldPairs(long[] values, int start, int end, long base, int width) {
+    byte[] target = data;
+    int position = size;
+    long bits = pendingBits;
+    int bitCount = pendingBitCount;
+    for (int i = start; i < end; i += 2) {
+      bits |= ((values[i] - base) | ((values[i + 1] - base) << width)) << bitCount;
+      bitCount += 2 * width;
+      BitPacking.LONG_VIEW.set(target, position, bits);
+      position += bitCount >>> 3;
+      bits >>>= bitCount & ~7;
+      bitCount &= 7;
+    }
+    size = position;
+    pendingBits = bits;
+    pendingBitCount = bitCount;
+  }
+
+  private void writeWideFields(long[] values, int start, int end, long base, int width) {
+    long[] fields = getFieldBuffer(FIELD_BUFFER_LENGTH);
+    for (int first = start; first < end; first += FIELD_BUFFER_LENGTH / 2) {
+      int count = Math.min(FIELD_BUFFER_LENGTH / 2, end - first);
+      for (int i = 0; i < count; i++) {
+        long value = values[first + i] - base;
+        fields[2 * i] = ((value & 0xFFFF_FFFFL) << TAG_BITS) | Integer.SIZE;
+        fields[2 * i + 1] = (value >>> Integer.SIZE << TAG_BITS) | (width - Integer.SIZE);
+      }
+      writeTaggedFields(fields, 0, 2 * count);
+    }
   }
 
   /** Stores a word every time, since a branch on a full word is unpredictable. */

@@ -67,9 +67,8 @@ record Cascade(
           transform.computeResidual(
               input, sampleRows[i], input.pageStarts()[page], pageBases[page]);
     }
-    sorter.reset(sample.length, null);
-    sorter.sortBy(sample);
-    double sampleBits = new BinSelector(sample, sorter.getOrder(), sample.length).getBitCount();
+    double sampleBits =
+        new BinSelector(new ValueHistogram(sample, null, sample.length, sorter)).getBitCount();
     double baseBits = (double) BitPacking.getWidth(Math.abs(pageBases[0])) * pageBases.length;
     return new Cascade(
         input, null, transform, pageBases, sampleBits * input.getSampleStride() + baseBits);

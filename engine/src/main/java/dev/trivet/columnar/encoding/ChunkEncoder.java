@@ -2,7 +2,6 @@ package dev.trivet.columnar.encoding;
 
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
-import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
@@ -16,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChunkEncoder {
   public static final int PAGE_ROW_COUNT = 2048;
-
-  private static final int MAX_DICTIONARY_SIZE = 1 << 15;
-  private static final int MAX_DICTIONARY_BYTES = 1 << 18;
 
   /** Packed strings decode and join several times faster, so they may be a little larger. */
   private static final double PACKED_SIZE_RATIO = 1.1;
@@ -47,27 +43,31 @@ public final class ChunkEncoder {
 
   /** Like {@link #encodeLongs}, for byte strings. The NULL rows of a flat vector must be empty. */
   public int[] encodeStrings(ByteStringVector strings, int rowCount, ByteOutput output) {
-    // A dictionary pays if each value occurs at least twice on average.
-    DictionaryVector coded =
-        DictionaryBuilder.encodeStrings(
-            strings, rowCount, Math.min(rowCount / 2, MAX_DICTIONARY_SIZE), MAX_DICTIONARY_BYTES);
-    if (coded == null) {
+    return encodeStrings(StringChunk.analyzeStrings(strings, rowCount), output);
+  }
+
+  /** Like {@link #encodeLongs}, for analyzed strings. Overwrites their codes. */
+  public int[] encodeStrings(StringChunk chunk, ByteOutput output) {
+    int rowCount = chunk.rowCount();
+    if (!(chunk.rows() instanceof DictionaryVector coded)) {
       output.writeVarLong(0);
-      BytesVector flat = flattenStrings(strings, rowCount);
-      return writeChunk(createStringEncoder(flat, rowCount, PAGE_ROW_COUNT), rowCount, output);
+      return writeChunk(createStringEncoder(chunk, PAGE_ROW_COUNT), rowCount, output);
     }
     int size = coded.dictionary().size();
     BytesVector entryStrings = coded.dictionary().entries();
     PageEncoder entries =
         size > Domain.MAX_VALUE_COUNT
-            ? createStringEncoder(entryStrings, size, size)
+            ? createStringEncoder(chunk, size)
             : new FlatStringEncoder(entryStrings, size, size, sorter);
-    PageEncoder codes = createLongEncoder(coded.codes(), strings.nulls(), rowCount);
+    long[] codeValues =
+        entries instanceof PackedStringEncoder ? coded.codes().clone() : coded.codes();
+    PageEncoder codes = createLongEncoder(codeValues, coded.nulls(), rowCount);
     // If the values repeat only in runs, a dictionary saves nothing, and every page read needs it.
     if (entries instanceof PackedStringEncoder
         && entries.estimateBitCount() > codes.estimateBitCount()) {
       double bitCount = entries.estimateBitCount() + codes.estimateBitCount();
-      PageEncoder packed = tryPackStrings(strings, rowCount, PAGE_ROW_COUNT, bitCount);
+      PageEncoder packed =
+          tryPackStrings(chunk.pattern(), coded, rowCount, PAGE_ROW_COUNT, bitCount);
       if (packed != null) {
         output.writeVarLong(0);
         return writeChunk(packed, rowCount, output);
@@ -83,12 +83,16 @@ public final class ChunkEncoder {
     return new LongEncoder(PagedLongs.of(values, nulls, rowCount, PAGE_ROW_COUNT), sorter);
   }
 
-  private PageEncoder createStringEncoder(BytesVector strings, int rowCount, int pageRowCount) {
+  /** Returns an encoder of the chunk's values. */
+  private PageEncoder createStringEncoder(StringChunk chunk, int pageRowCount) {
+    BytesVector strings = chunk.values();
+    int rowCount = chunk.valueCount();
     var flat = new FlatStringEncoder(strings, rowCount, pageRowCount, sorter);
     PageEncoder packed =
         flat.getByteCount() < FlatStringEncoder.MIN_COMPRESSED_BYTES
             ? null
-            : tryPackStrings(strings, rowCount, pageRowCount, flat.estimateBitCount());
+            : tryPackStrings(
+                chunk.pattern(), strings, rowCount, pageRowCount, flat.estimateBitCount());
     return packed == null ? flat : packed;
   }
 
@@ -96,22 +100,16 @@ public final class ChunkEncoder {
    * Returns null if the strings have no pattern, or an encoding of {@code rivalBitCount} is better.
    */
   private @Nullable PageEncoder tryPackStrings(
-      ByteStringVector strings, int rowCount, int pageRowCount, double rivalBitCount) {
-    StringPattern pattern = StringPattern.find(strings, rowCount);
+      @Nullable StringPattern pattern,
+      ByteStringVector strings,
+      int rowCount,
+      int pageRowCount,
+      double rivalBitCount) {
     if (pattern == null) {
       return null;
     }
     var encoder = new PackedStringEncoder(pattern, strings, rowCount, pageRowCount, sorter);
     return encoder.estimateBitCount() <= rivalBitCount * PACKED_SIZE_RATIO ? encoder : null;
-  }
-
-  private static BytesVector flattenStrings(ByteStringVector strings, int rowCount) {
-    if (strings instanceof BytesVector flat) {
-      return flat;
-    }
-    BytesVectorBuilder builder = new BytesVectorBuilder();
-    builder.appendRange(strings, 0, rowCount);
-    return builder.build();
   }
 
   private static int[] writeChunk(PageEncoder encoder, int rowCount, ByteOutput output) {

@@ -51,8 +51,8 @@ public final class KeySetCodec {
     output.writeVarLong(wordCount);
     output.writeVarLong(minimum);
     output.writeByte(lowBitCount);
-    output.writeFields(values, distinctCount, 0, lowBitCount);
-    output.writeFields(bitmap, wordCount, 0, Long.SIZE);
+    output.writeFields(values, 0, distinctCount, 0, lowBitCount);
+    output.writeFields(bitmap, 0, wordCount, 0, Long.SIZE);
     output.writePadding();
     return decodedIndexes;
   }

@@ -1,5 +1,6 @@
 package dev.trivet.columnar.encoding;
 
+import dev.trivet.columnar.KeyHasher;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -35,25 +36,18 @@ record PagedLongs(long[] values, boolean @Nullable [] nulls, int[] pageStarts) {
 
   /** Divides the values by their greatest common divisor, and returns it; 0 if all are 0. */
   long removeDivisor() {
-    long divisor = 0;
-    for (int row = 0; row < getRowCount() && divisor != 1; row++) {
-      long remainder = divisor;
-      long dividend = isNull(row) ? 0 : values[row];
-      while (remainder != 0) {
-        long next = dividend % remainder;
-        dividend = remainder;
-        remainder = next;
-      }
-      divisor = dividend == Long.MIN_VALUE ? 1 : Math.abs(dividend);
-    }
-    for (int row = 0; divisor > 1 && row < getRowCount(); row++) {
-      values[row] /= divisor;
+    long divisor = CommonDivisor.findDivisor(values, nulls, getRowCount(), 0);
+    if (divisor > 1) {
+      CommonDivisor.divideValues(values, getRowCount(), 0, divisor, values);
     }
     return divisor;
   }
 
   /** Returns the runs, or null if there are more than {@code maxRunCount}. */
   @Nullable Runs findRuns(int maxRunCount) {
+    if (hasTooManyRuns(maxRunCount)) {
+      return null;
+    }
     int[] runStarts = new int[maxRunCount + pageStarts[1] + 1];
     int[] firstRuns = new int[pageStarts.length];
     for (int page = 0; page < getPageCount(); page++) {
@@ -93,15 +87,36 @@ record PagedLongs(long[] values, boolean @Nullable [] nulls, int[] pageStarts) {
     return Arrays.copyOf(rows, count);
   }
 
+  /** Returns whether a sample has far more runs than {@code maxRunCount} in all rows would give. */
+  private boolean hasTooManyRuns(int maxRunCount) {
+    int stride = getSampleStride();
+    long runCount = 0;
+    for (int row = 1; stride > 1 && row + stride <= getRowCount(); row += stride) {
+      // The position within a stride varies, so that periodic data is not sampled in phase.
+      runCount += countRunStart(row + Math.floorMod(KeyHasher.mix(row), stride));
+    }
+    return runCount * stride > maxRunCount * 3L / 2;
+  }
+
   private int findRunStarts(int page, int[] runStarts, int firstRun) {
     runStarts[firstRun] = pageStarts[page];
     int runCount = firstRun + 1;
-    for (int row = pageStarts[page] + 1; row < pageStarts[page + 1]; row++) {
-      boolean continuesRun =
-          isNull(row) ? isNull(row - 1) : !isNull(row - 1) && values[row] == values[row - 1];
+    int end = pageStarts[page + 1];
+    for (int row = pageStarts[page] + 1; row < end; row++) {
       runStarts[runCount] = row;
-      runCount += continuesRun ? 0 : 1;
+      runCount += countRunStart(row);
     }
     return runCount;
+  }
+
+  /** Returns 1 if {@code row} differs from its predecessor, and otherwise 0, without a branch. */
+  private int countRunStart(int row) {
+    long difference = values[row] ^ values[row - 1];
+    int differs = (int) ((difference | -difference) >>> 63);
+    if (nulls == null) {
+      return differs;
+    }
+    int isNull = nulls[row] ? 1 : 0;
+    return (isNull ^ (nulls[row - 1] ? 1 : 0)) | (differs & ~isNull);
   }
 }

@@ -20,7 +20,7 @@ final class RankEncoder implements ValueEncoder {
   private static final int MAX_DISTINCT_COUNT = 1 << 13;
 
   /** With fewer rows, in all or for each value, reading the model outweighs the faster pages. */
-  private static final int MIN_ROW_COUNT = 4096;
+  static final int MIN_ROW_COUNT = 4096;
 
   private static final int MIN_ROWS_PER_VALUE = 8;
 
@@ -32,15 +32,27 @@ final class RankEncoder implements ValueEncoder {
   /** About the entropy of a distinct value's class, and of its distance beside that one's width. */
   private static final int MODEL_BITS_PER_VALUE = 3;
 
+  /** A value's code holds its offset, then its class's width, then its class. */
+  private static final int CODE_FIELD_BITS = 4;
+
+  private static final int CODE_FIELD_MASK = (1 << CODE_FIELD_BITS) - 1;
+
   /** The distinct values in ascending order, as distances, and the class of each. */
   private final long[] distances;
 
   private final long[] valueClasses;
 
-  /** Each row's index among the distinct values; NULL follows them. */
-  private final short[] valueIndexes;
+  private final int[] pageStarts;
 
-  private final int[] valueOffsets;
+  /** The first group of each page, and then the group count. */
+  private final int[] pageGroupStarts;
+
+  /** Each group's classes as the digits of a number, the first row's lowest. */
+  private final short[] groupSelectors;
+
+  /** Each group's offsets as one tagged field. */
+  private final long[] groupFields;
+
   private final int[] classWidths;
   private final boolean hasNulls;
   private final @Nullable SymbolWeights weights;
@@ -48,19 +60,17 @@ final class RankEncoder implements ValueEncoder {
 
   private RankEncoder(
       PagedLongs input,
-      short[] valueIndexes,
+      ValueHistogram histogram,
       long[] distances,
       int[] indexesByRank,
       RankClasses classes) {
-    this.valueIndexes = valueIndexes;
     this.distances = distances;
-    hasNulls = assignNullIndex(input);
+    hasNulls = histogram.getValueCount() < input.getRowCount();
     int firstClass = hasNulls ? 1 : 0;
     classWidths =
         IntStream.concat(IntStream.of(new int[firstClass]), IntStream.of(classes.listWidths()))
             .toArray();
     valueClasses = new long[distances.length + 1];
-    valueOffsets = new int[distances.length + 1];
     for (int rank = 0, classIndex = firstClass; rank < distances.length; classIndex++) {
       int endRank = Math.min(distances.length, rank + (1 << classWidths[classIndex]));
       while (rank < endRank) {
@@ -69,28 +79,46 @@ final class RankEncoder implements ValueEncoder {
     }
     // Values ascend within a class, so the model need not store their order.
     int[] nextOffsets = new int[classWidths.length];
+    int[] valueCodes = new int[distances.length + 1];
     for (int index = 0; index < distances.length; index++) {
-      valueOffsets[index] = nextOffsets[(int) valueClasses[index]]++;
+      int classIndex = (int) valueClasses[index];
+      valueCodes[index] =
+          (((nextOffsets[classIndex]++ << CODE_FIELD_BITS) | classWidths[classIndex])
+                  << CODE_FIELD_BITS)
+              | classIndex;
     }
-    weights =
-        classes.isEntropyCoded ? SymbolWeights.fromCounts(countGroups(input.pageStarts())) : null;
+    pageStarts = input.pageStarts();
+    pageGroupStarts = new int[pageStarts.length];
+    for (int page = 0; page < input.getPageCount(); page++) {
+      pageGroupStarts[page + 1] =
+          pageGroupStarts[page]
+              + Math.ceilDiv(pageStarts[page + 1] - pageStarts[page], GROUP_ROW_COUNT);
+    }
+    groupSelectors = new short[pageGroupStarts[input.getPageCount()]];
+    groupFields = new long[groupSelectors.length];
+    short[] valueIndexes =
+        histogram.assignSymbols(IntStream.rangeClosed(0, distances.length).toArray());
+    int radix = classes.isEntropyCoded ? classWidths.length : 1 << RankClasses.PLAIN_SELECTOR_BITS;
+    for (int page = 0; page < input.getPageCount(); page++) {
+      encodeGroups(page, valueIndexes, valueCodes, radix);
+    }
+    weights = classes.isEntropyCoded ? SymbolWeights.fromCounts(countGroups()) : null;
     symbolEncoder = weights == null ? null : new SymbolEncoder(weights);
   }
 
   /** Returns null unless ranks decode faster than {@code bins} and are about as small. */
-  static @Nullable RankEncoder tryCreate(PagedLongs input, SortedValues sorted, BinSelector bins) {
+  static @Nullable RankEncoder tryCreate(
+      PagedLongs input, ValueHistogram histogram, BinSelector bins) {
     int rowCount = input.getRowCount();
-    int nullCount = rowCount - sorted.getValueCount();
+    int nullCount = rowCount - histogram.getValueCount();
     if (rowCount < MIN_ROW_COUNT || bins.getBinCount() + Integer.signum(nullCount) < 2) {
       return null;
     }
-    int[] starts =
-        sorted.findDistinctStarts(Math.min(MAX_DISTINCT_COUNT, rowCount / MIN_ROWS_PER_VALUE));
-    if (starts == null) {
+    if (!histogram.isExact() || histogram.getCellCount() > getMaxDistinctCount(rowCount)) {
       return null;
     }
-    int[] indexesByRank = sortByFrequency(starts);
-    RankClasses classes = selectClasses(starts, indexesByRank, nullCount);
+    int[] indexesByRank = sortByFrequency(histogram);
+    RankClasses classes = selectClasses(histogram, indexesByRank, nullCount);
     if (classes.isEntropyCoded
         && classes.listWidths().length < indexesByRank.length
         && bins.getBinCount() == indexesByRank.length) {
@@ -100,7 +128,7 @@ final class RankEncoder implements ValueEncoder {
     double rankBits = classes.getBitCount();
     for (int index = 0; index < distances.length; index++) {
       distances[index] =
-          sorted.getValue(starts[index]) - (index == 0 ? 0 : sorted.getValue(starts[index - 1]));
+          histogram.getMinimum(index) - (index == 0 ? 0 : histogram.getMinimum(index - 1));
       rankBits += MODEL_BITS_PER_VALUE + BitPacking.getWidth(distances[index] - 1);
     }
     double binBits =
@@ -108,8 +136,12 @@ final class RankEncoder implements ValueEncoder {
             + RankClasses.computeEntropyBits(nullCount, rowCount)
             + RankClasses.computeEntropyBits(rowCount - nullCount, rowCount);
     return isTolerable(rankBits, binBits, rowCount)
-        ? new RankEncoder(input, sorted.assignSymbols(starts), distances, indexesByRank, classes)
+        ? new RankEncoder(input, histogram, distances, indexesByRank, classes)
         : null;
+  }
+
+  static int getMaxDistinctCount(int rowCount) {
+    return Math.min(MAX_DISTINCT_COUNT, rowCount / MIN_ROWS_PER_VALUE);
   }
 
   /** Returns the count of the combinations of a group's classes. */
@@ -138,48 +170,37 @@ final class RankEncoder implements ValueEncoder {
 
   @Override
   public void writeValues(int start, int end, ByteOutput output) {
-    short[] groups =
-        combineSelectors(
-            start,
-            end,
-            symbolEncoder == null ? 1 << RankClasses.PLAIN_SELECTOR_BITS : classWidths.length);
+    int page = Arrays.binarySearch(pageStarts, start);
+    int firstGroup = pageGroupStarts[page];
+    int endGroup = pageGroupStarts[page + 1];
     if (symbolEncoder == null) {
-      for (short selectors : groups) {
-        output.writeBits(Short.toUnsignedLong(selectors), Short.SIZE);
-      }
+      output.writeShorts(groupSelectors, firstGroup, endGroup);
     } else {
-      symbolEncoder.encode(groups, 0, groups.length, output);
+      symbolEncoder.encode(groupSelectors, firstGroup, endGroup, output);
     }
-    int count = groups.length * GROUP_ROW_COUNT;
-    long[] fields = output.getFieldBuffer(count);
-    for (int i = 0; i < count; i++) {
-      int index = valueIndexes[Math.min(start + i, end - 1)];
-      fields[i] =
-          ((long) valueOffsets[index] << ByteOutput.TAG_BITS)
-              | classWidths[(int) valueClasses[index]];
-    }
-    output.writeTaggedFields(fields, count);
+    output.writeTaggedFields(groupFields, firstGroup, endGroup);
     output.flushBits();
   }
 
   /**
    * Returns the indexes of the distinct values, most frequent first, and ascending among equals.
    */
-  private static int[] sortByFrequency(int[] starts) {
-    long[] keys = new long[starts.length - 1];
+  private static int[] sortByFrequency(ValueHistogram histogram) {
+    long[] keys = new long[histogram.getCellCount()];
     Arrays.setAll(
-        keys, index -> ((long) (starts[index] - starts[index + 1]) << Integer.SIZE) | index);
+        keys, index -> ((long) -histogram.countRows(index, index + 1) << Integer.SIZE) | index);
     Arrays.sort(keys);
     int[] indexes = new int[keys.length];
     Arrays.setAll(indexes, rank -> (int) keys[rank]);
     return indexes;
   }
 
-  private static RankClasses selectClasses(int[] starts, int[] indexesByRank, int nullCount) {
-    int[] precedingCounts = new int[starts.length];
+  private static RankClasses selectClasses(
+      ValueHistogram histogram, int[] indexesByRank, int nullCount) {
+    int[] precedingCounts = new int[indexesByRank.length + 1];
     for (int rank = 0; rank < indexesByRank.length; rank++) {
       int index = indexesByRank[rank];
-      precedingCounts[rank + 1] = precedingCounts[rank] + starts[index + 1] - starts[index];
+      precedingCounts[rank + 1] = precedingCounts[rank] + histogram.countRows(index, index + 1);
     }
     RankClasses plain = new RankClasses(precedingCounts, nullCount, /* isEntropyCoded= */ false);
     RankClasses coded = new RankClasses(precedingCounts, nullCount, /* isEntropyCoded= */ true);
@@ -195,39 +216,31 @@ final class RankEncoder implements ValueEncoder {
     return fasterBits <= slowerBits * SIZE_TOLERANCE + TOLERANCE_BITS_PER_ROW * rowCount;
   }
 
-  /** Returns whether a row is NULL. */
-  private boolean assignNullIndex(PagedLongs input) {
-    boolean[] nulls = input.nulls();
-    boolean isAnyNull = false;
-    for (int row = 0; nulls != null && row < valueIndexes.length; row++) {
-      valueIndexes[row] = nulls[row] ? (short) distances.length : valueIndexes[row];
-      isAnyNull |= nulls[row];
-    }
-    return isAnyNull;
-  }
-
-  private int[] countGroups(int[] pageStarts) {
+  private int[] countGroups() {
     int[] counts = new int[countSymbols(classWidths.length)];
-    for (int page = 0; page + 1 < pageStarts.length; page++) {
-      for (short symbol :
-          combineSelectors(pageStarts[page], pageStarts[page + 1], classWidths.length)) {
-        counts[symbol]++;
-      }
+    for (short selectors : groupSelectors) {
+      counts[selectors]++;
     }
     return counts;
   }
 
-  /** Returns each group's classes as the digits of a number, the first row's lowest. */
-  private short[] combineSelectors(int start, int end, int radix) {
-    short[] groups = new short[Math.ceilDiv(end - start, GROUP_ROW_COUNT)];
-    for (int group = 0; group < groups.length; group++) {
-      long number = 0;
+  private void encodeGroups(int page, short[] valueIndexes, int[] valueCodes, int radix) {
+    int lastRow = pageStarts[page + 1] - 1;
+    int row = pageStarts[page];
+    int endGroup = pageGroupStarts[page + 1];
+    for (int group = pageGroupStarts[page]; group < endGroup; group++, row += GROUP_ROW_COUNT) {
+      int selectors = 0;
+      long offsets = 0;
+      int totalWidth = 0;
       for (int i = GROUP_ROW_COUNT - 1; i >= 0; i--) {
-        int row = Math.min(start + group * GROUP_ROW_COUNT + i, end - 1);
-        number = number * radix + valueClasses[valueIndexes[row]];
+        int code = valueCodes[valueIndexes[Math.min(row + i, lastRow)]];
+        int width = (code >>> CODE_FIELD_BITS) & CODE_FIELD_MASK;
+        selectors = selectors * radix + (code & CODE_FIELD_MASK);
+        offsets = (offsets << width) | (code >>> (2 * CODE_FIELD_BITS));
+        totalWidth += width;
       }
-      groups[group] = (short) number;
+      groupSelectors[group] = (short) selectors;
+      groupFields[group] = (offsets << ByteOutput.TAG_BITS) | totalWidth;
     }
-    return groups;
   }
 }

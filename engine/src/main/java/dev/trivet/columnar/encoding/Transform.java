@@ -33,12 +33,18 @@ enum Transform {
   /** Replaces the values of {@code page} with their residuals. */
   void apply(PagedLongs input, int page, long base) {
     long[] values = input.values();
+    int start = input.pageStarts()[page];
     int end = input.pageStarts()[page + 1];
-    long previous = base;
-    for (int row = input.pageStarts()[page]; this != NONE && row < end; row++) {
-      long value = values[row];
-      values[row] = value - previous;
-      previous = this == DELTA && !input.isNull(row) ? value : previous;
+    if (this == DELTA) {
+      long previous = base;
+      for (int row = start; row < end; row++) {
+        values[row] -= previous;
+        previous += values[row] & ((input.isNull(row) ? 1 : 0) - 1);
+      }
+    } else if (base != 0) {
+      for (int row = start; row < end; row++) {
+        values[row] -= base;
+      }
     }
   }
 
@@ -58,14 +64,8 @@ enum Transform {
   }
 
   private static long findMinimum(PagedLongs input, int start, int end) {
-    long[] values = input.values();
-    long minimum = Long.MAX_VALUE;
-    for (int row = start; row < end; row++) {
-      if (values[row] < minimum && !input.isNull(row)) {
-        minimum = values[row];
-      }
-    }
-    return minimum == Long.MAX_VALUE ? 0 : minimum;
+    LongRange range = LongRange.compute(input.values(), input.nulls(), start, end);
+    return range.isEmpty() ? 0 : range.minimum();
   }
 
   /** Makes the first difference equal the second, so that a constant step has a single symbol. */

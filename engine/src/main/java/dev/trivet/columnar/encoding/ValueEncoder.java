@@ -4,11 +4,11 @@ package dev.trivet.columnar.encoding;
 sealed interface ValueEncoder permits BinEncoder, RankEncoder {
   /** Selects the encoding and its model. Overwrites the values of NULL rows. */
   static ValueEncoder select(PagedLongs input, RadixSorter sorter) {
-    SortedValues sorted =
-        new SortedValues(input.values(), input.nulls(), input.getRowCount(), sorter);
-    BinSelector bins = sorted.selectBins();
-    RankEncoder ranks = RankEncoder.tryCreate(input, sorted, bins);
-    return ranks == null ? new BinEncoder(input, sorted, bins) : ranks;
+    ValueHistogram histogram =
+        new ValueHistogram(input.values(), input.nulls(), input.getRowCount(), sorter);
+    BinSelector bins = new BinSelector(histogram);
+    RankEncoder ranks = RankEncoder.tryCreate(input, histogram, bins);
+    return ranks == null ? new BinEncoder(input, histogram, bins) : ranks;
   }
 
   boolean hasNulls();

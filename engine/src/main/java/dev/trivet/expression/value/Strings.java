@@ -129,13 +129,25 @@ public final class Strings {
     return offset;
   }
 
+  /** Returns whether all bytes are from 1 to 127. */
+  public static boolean isAsciiWithoutZero(byte[] data, int start, int end) {
+    long ones = 0x0101_0101_0101_0101L;
+    long signs = 0;
+    int index = start;
+    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+      long word = ByteRanges.readWord(data, index);
+      signs |= word | (word - ones);
+    }
+    // The last bytes are padded with ones.
+    int halfShift = 4 * (end - index);
+    long word =
+        ByteRanges.readPrefix(data, index, end - index) | (ones >>> halfShift >>> halfShift);
+    return ((signs | word | (word - ones)) & (ones << 7)) == 0;
+  }
+
   /** Rejects malformed UTF-8 and the zero byte. */
   public static void checkEncoding(byte[] data, int start, int end) {
-    int signs = 0;
-    for (int index = start; index < end; index++) {
-      signs |= data[index] - 1;
-    }
-    if (signs >= 0) {
+    if (isAsciiWithoutZero(data, start, end)) {
       return;
     }
     ByteBuffer input = ByteBuffer.wrap(data, start, end - start);

@@ -4,6 +4,7 @@ import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.encoding.ByteInput;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.ChunkEncoder;
+import dev.trivet.columnar.encoding.LongRange;
 
 /** The range of each page's non-NULL values; empty arrays for a type that is not ordered longs. */
 public record PageBounds(long[] minimums, long[] maximums) {
@@ -12,20 +13,12 @@ public record PageBounds(long[] minimums, long[] maximums) {
   static PageBounds compute(LongVector longs, int rowCount) {
     int pageCount = ChunkEncoder.getPageCount(rowCount);
     PageBounds bounds = new PageBounds(new long[pageCount], new long[pageCount]);
-    long[] values = longs.values();
     for (int page = 0; page < pageCount; page++) {
       int start = page * ChunkEncoder.PAGE_ROW_COUNT;
       int end = Math.min(start + ChunkEncoder.PAGE_ROW_COUNT, rowCount);
-      long minimum = Long.MAX_VALUE;
-      long maximum = Long.MIN_VALUE;
-      for (int row = start; row < end; row++) {
-        if (!longs.isNull(row)) {
-          minimum = Math.min(minimum, values[row]);
-          maximum = Math.max(maximum, values[row]);
-        }
-      }
-      bounds.minimums[page] = minimum > maximum ? 0 : minimum;
-      bounds.maximums[page] = minimum > maximum ? 0 : maximum;
+      LongRange range = LongRange.compute(longs.values(), longs.nulls(), start, end);
+      bounds.minimums[page] = range.isEmpty() ? 0 : range.minimum();
+      bounds.maximums[page] = range.isEmpty() ? 0 : range.maximum();
     }
     return bounds;
   }

@@ -1,20 +1,14 @@
 package dev.trivet.storage.format;
 
-import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
-import dev.trivet.columnar.BytesVector;
-import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.Dictionary;
-import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.LongVectorBuilder;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorGatherer;
-import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.columnar.encoding.ChunkEncoder;
 import dev.trivet.columnar.encoding.RadixSorter;
+import dev.trivet.columnar.encoding.StringChunk;
 import dev.trivet.io.Futures;
 import dev.trivet.io.cpu.CpuScheduler;
 import dev.trivet.storage.table.ObservedDomain;
@@ -35,20 +29,19 @@ public final class RowGroupEncoder {
       List<byte[]> chunks, byte[] indexEntry, List<ObservedDomain> domains) {}
 
   private final TableLayout layout;
-  private final List<byte[]> batches;
+  private final BatchColumns columns;
   private final int rowCount;
-  private final RadixSorter sorter = new RadixSorter();
   private final ChunkEncoder chunkEncoder = new ChunkEncoder();
   private final VectorGatherer gatherer = new VectorGatherer();
-  private final LongVectorBuilder longBuilder = new LongVectorBuilder();
   private final ReferenceFinder referenceFinder;
   private final ByteOutput data = new ByteOutput();
   private final List<ObservedDomain> domains = new ArrayList<>();
+  private int[] order = {};
 
   /** Creates an encoder of the {@code rowCount} rows of {@code batches}, in BatchCodec's form. */
   public RowGroupEncoder(TableLayout layout, List<byte[]> batches, int rowCount) {
     this.layout = layout;
-    this.batches = batches;
+    columns = new BatchColumns(batches, rowCount);
     this.rowCount = rowCount;
     referenceFinder = new ReferenceFinder(chunkEncoder, rowCount);
   }
@@ -74,22 +67,28 @@ public final class RowGroupEncoder {
 
   private void sortRows() {
     int[] sortColumns = SortKeys.findColumns(layout);
+    RadixSorter sorter = new RadixSorter();
     sorter.reset(rowCount, null);
     for (int i = sortColumns.length - 1; i >= 0; i--) {
       sorter.sortBy(SortKeys.getSortValues((LongVector) readUnsorted(sortColumns[i]), rowCount));
     }
+    order = sorter.getOrder();
   }
 
   private ChunkIndex encodeColumn(int column) {
     Vector vector = readSorted(column, gatherer);
-    domains.add(ObservedDomain.compute(getType(column), vector, rowCount));
-    if (vector instanceof LongVector longs && getType(column).isOrderedLong()) {
-      return encodeOrderedLongs(column, longs);
+    int[] ends;
+    if (vector instanceof LongVector longs) {
+      domains.add(ObservedDomain.compute(getType(column), longs, rowCount));
+      if (getType(column).isOrderedLong()) {
+        return encodeOrderedLongs(column, longs);
+      }
+      ends = chunkEncoder.encodeLongs(longs, rowCount, data);
+    } else {
+      StringChunk chunk = StringChunk.analyzeStrings((ByteStringVector) vector, rowCount);
+      domains.add(ObservedDomain.compute(getType(column), chunk));
+      ends = chunkEncoder.encodeStrings(chunk, data);
     }
-    int[] ends =
-        vector instanceof LongVector longs
-            ? chunkEncoder.encodeLongs(longs, rowCount, data)
-            : chunkEncoder.encodeStrings((ByteStringVector) vector, rowCount, data);
     return ChunkIndex.create(ColumnReference.NONE, data.getData(), ends, PageBounds.UNKNOWN);
   }
 
@@ -107,47 +106,12 @@ public final class RowGroupEncoder {
   }
 
   private Vector readSorted(int column, VectorGatherer target) {
-    return target.gather(readUnsorted(column), sorter.getOrder(), rowCount);
+    return target.gather(readUnsorted(column), order, rowCount);
   }
 
   /** Returns a column in arrival order, valid until the next call. */
   private Vector readUnsorted(int column) {
-    if (!getType(column).isLong()) {
-      return readUnsortedStrings(column);
-    }
-    longBuilder.clear();
-    for (byte[] bytes : batches) {
-      Batch batch = BatchCodec.decodeColumn(getType(column), column, bytes);
-      longBuilder.appendRange(batch.getColumn(0), 0, batch.rowCount());
-    }
-    return longBuilder.build();
-  }
-
-  /** Concatenates the batches' dictionaries; each row of a flat batch is an entry of its own. */
-  private DictionaryVector readUnsortedStrings(int column) {
-    BytesVectorBuilder entries = new BytesVectorBuilder();
-    longBuilder.clear();
-    for (byte[] bytes : batches) {
-      Batch batch = BatchCodec.decodeColumn(getType(column), column, bytes);
-      long firstCode = entries.getRowCount();
-      long[] codes = new long[batch.rowCount()];
-      if (batch.getColumn(0) instanceof DictionaryVector coded) {
-        entries.appendRange(coded.dictionary().entries(), 0, coded.dictionary().size());
-        for (int row = 0; row < codes.length; row++) {
-          codes[row] = firstCode + coded.codes()[row];
-        }
-      } else {
-        BytesVector flat = (BytesVector) batch.getColumn(0);
-        entries.appendRange(new BytesVector(flat.data(), flat.offsets(), null), 0, codes.length);
-        for (int row = 0; row < codes.length; row++) {
-          codes[row] = firstCode + row;
-        }
-      }
-      longBuilder.appendRange(new LongVector(codes, batch.getColumn(0).nulls()), 0, codes.length);
-    }
-    LongVector codes = longBuilder.build();
-    return new DictionaryVector(
-        codes.values(), new Dictionary(entries.build(), entries.getRowCount()), codes.nulls());
+    return columns.readColumn(getType(column), column);
   }
 
   private DataType getType(int column) {

@@ -2,6 +2,7 @@ package dev.trivet.storage.format;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.LongVector;
+import dev.trivet.columnar.encoding.LongRange;
 import dev.trivet.storage.table.TableLayout;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -44,20 +45,19 @@ public record SortKeys(long[][] columns) {
     return values;
   }
 
-  /** Returns the concatenated keys of {@code rows}. */
-  public long[] copyKeys(int... rows) {
-    long[] keys = new long[rows.length * columns.length];
-    Arrays.setAll(keys, i -> columns[i % columns.length][rows[i / columns.length]]);
-    return keys;
-  }
-
-  public int compareRows(int row, int otherRow) {
-    for (long[] values : columns) {
-      if (values[row] != values[otherRow]) {
-        return values[row] < values[otherRow] ? -1 : 1;
-      }
+  /**
+   * Returns three concatenated keys: a lower and an upper bound of the first {@code rowCount} rows,
+   * and the key of {@code sampleRow}.
+   */
+  public long[] summarizeRows(int rowCount, int sampleRow) {
+    long[] keys = new long[3 * columns.length];
+    for (int i = 0; i < columns.length; i++) {
+      LongRange range = LongRange.compute(columns[i], null, 0, rowCount);
+      keys[i] = range.minimum();
+      keys[columns.length + i] = range.maximum();
+      keys[2 * columns.length + i] = columns[i][sampleRow];
     }
-    return 0;
+    return keys;
   }
 
   /** Compares as {@link Arrays#compare} does, so a row precedes a longer key that it starts. */

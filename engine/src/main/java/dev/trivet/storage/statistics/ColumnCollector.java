@@ -1,6 +1,9 @@
 package dev.trivet.storage.statistics;
 
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.ByteStringVector;
+import dev.trivet.columnar.BytesVector;
+import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.LongVector;
@@ -14,8 +17,6 @@ import org.apache.datasketches.hll.HllSketch;
 
 /** Computes the {@link ColumnStatistics} of one writer's rows, except the domain. */
 final class ColumnCollector {
-  private static final int MIN_RECENT_VALUE_COUNT = 1 << 10;
-  private static final int MAX_RECENT_VALUE_COUNT = 1 << 14;
   private static final int FREQUENCY_MAP_SIZE = 1024;
 
   /** The frequency sketch sees about this many rows of each large batch. */
@@ -24,13 +25,8 @@ final class ColumnCollector {
   /** It sees fewer, down to one in this many, once it has seen a large sample. */
   private static final int LONG_LOAD_FREQUENCY_STRIDE = 256;
 
-  private final HllSketch distinctSketch;
+  private final DistinctFilter distinctValues;
   private final FrequentLongsSketch frequencySketch = new FrequentLongsSketch(FREQUENCY_MAP_SIZE);
-
-  /**
-   * A direct-mapped cache of values in the sketch; a hit is several times faster than an update.
-   */
-  private long[] recentValues = createRecentValues(MIN_RECENT_VALUE_COUNT);
 
   private long totalRowCount;
   private long nullCount;
@@ -41,21 +37,22 @@ final class ColumnCollector {
   }
 
   ColumnCollector(HllSketch distinctSketch) {
-    this.distinctSketch = distinctSketch;
+    distinctValues = new DistinctFilter(distinctSketch);
   }
 
   void add(Vector vector, int rowCount) {
-    // Grows with the batch, so that a table with many columns needs little memory.
-    int recentCount = Math.min(Integer.highestOneBit(rowCount / 4), MAX_RECENT_VALUE_COUNT);
-    if (recentCount > recentValues.length) {
-      recentValues = createRecentValues(recentCount);
+    boolean[] nulls = vector.nulls();
+    for (int row = 0; nulls != null && row < rowCount; row++) {
+      nullCount += nulls[row] ? 1 : 0;
     }
     totalRowCount += rowCount;
     switch (vector) {
       case LongVector longs -> {
-        addLongs(longs, rowCount);
+        distinctValues.addValues(longs.values(), nulls, rowCount);
         addFrequencies(longs, rowCount);
       }
+      case DictionaryVector coded when coded.dictionary().size() < rowCount / 2 ->
+          addCodes(coded, rowCount);
       case ByteStringVector bytes -> addStrings(bytes, rowCount);
     }
   }
@@ -66,31 +63,7 @@ final class ColumnCollector {
             Arrays.stream(frequencySketch.getFrequentItems(ErrorType.NO_FALSE_POSITIVES))
                 .map(row -> new FrequentValue(row.getItem(), row.getLowerBound())));
     return new ColumnStatistics(
-        Domain.ANY,
-        nullCount,
-        DistinctCount.of(distinctSketch),
-        frequentValues,
-        valueBytes,
-        0,
-        null);
-  }
-
-  private static long[] createRecentValues(int count) {
-    long[] values = new long[count];
-    values[0] = 1; // An empty slot must hold a value that belongs to another slot.
-    return values;
-  }
-
-  private void addLongs(LongVector longs, int rowCount) {
-    long[] values = longs.values();
-    for (int row = 0; row < rowCount; row++) {
-      if (longs.isNull(row)) {
-        nullCount++;
-      } else {
-
-        addDistinct(values[row]);
-      }
-    }
+        Domain.ANY, nullCount, distinctValues.buildCount(), frequentValues, valueBytes, 0, null);
   }
 
   private void addFrequencies(LongVector longs, int rowCount) {
@@ -107,22 +80,42 @@ final class ColumnCollector {
     }
   }
 
-  private void addStrings(ByteStringVector bytes, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      if (bytes.isNull(row)) {
-        nullCount++;
-      } else {
-        valueBytes += bytes.getEnd(row) - bytes.getStart(row);
-        addDistinct(KeyHasher.hashBytes(bytes.data(), bytes.getStart(row), bytes.getEnd(row)));
+  private void addStrings(ByteStringVector strings, int rowCount) {
+    long[] hashes = new long[Math.min(rowCount, Batch.DEFAULT_ROW_COUNT)];
+    byte[] data = strings.data();
+    for (int row = 0; row < rowCount; ) {
+      int count = 0;
+      for (; row < rowCount && count < hashes.length; row++) {
+        if (!strings.isNull(row)) {
+          int start = strings.getStart(row);
+          int end = strings.getEnd(row);
+          valueBytes += end - start;
+          hashes[count++] = KeyHasher.hashBytes(data, start, end);
+        }
       }
+      distinctValues.addValues(hashes, null, count);
     }
   }
 
-  private void addDistinct(long value) {
-    int slot = (int) value & (recentValues.length - 1);
-    if (recentValues[slot] != value) {
-      recentValues[slot] = value;
-      distinctSketch.update(value);
+  /** Hashes each entry that occurs once. */
+  private void addCodes(DictionaryVector coded, int rowCount) {
+    int[] counts = new int[coded.dictionary().size()];
+    long[] codes = coded.codes();
+    for (int row = 0; row < rowCount; row++) {
+      if (!coded.isNull(row)) {
+        counts[(int) codes[row]]++;
+      }
     }
+    BytesVector entries = coded.dictionary().entries();
+    long[] hashes = new long[counts.length];
+    int count = 0;
+    for (int code = 0; code < counts.length; code++) {
+      if (counts[code] > 0) {
+        valueBytes += (long) counts[code] * (entries.getEnd(code) - entries.getStart(code));
+        hashes[count++] =
+            KeyHasher.hashBytes(entries.data(), entries.getStart(code), entries.getEnd(code));
+      }
+    }
+    distinctValues.addValues(hashes, null, count);
   }
 }

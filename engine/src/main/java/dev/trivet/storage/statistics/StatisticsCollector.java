@@ -12,7 +12,6 @@ import dev.trivet.columnar.encoding.BatchCodec;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.apache.datasketches.hll.HllSketch;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the {@link TableStatistics} of one writer's rows. */
@@ -22,7 +21,7 @@ public final class StatisticsCollector {
   private final List<DataType> types;
   private final int maxSampleValueBytes;
   private final List<ColumnCollector> columns;
-  private final HllSketch keySketch = DistinctCount.createSketch();
+  private final DistinctFilter distinctKeys = new DistinctFilter(DistinctCount.createSketch());
   private final SplittableRandom random = new SplittableRandom(0);
   private Batch sample;
   private long rowCount;
@@ -42,10 +41,8 @@ public final class StatisticsCollector {
     for (int column = 0; column < columns.size(); column++) {
       columns.get(column).add(batch.getColumn(column), batch.rowCount());
     }
-    for (int row = 0; keyHashes != null && row < batch.rowCount(); row++) {
-      if (row == 0 || keyHashes[row] != keyHashes[row - 1]) {
-        keySketch.update(keyHashes[row]);
-      }
+    if (keyHashes != null) {
+      distinctKeys.addValues(keyHashes, null, batch.rowCount());
     }
     sample =
         TableStatistics.mergeSamples(types, sample, rowCount, drawSample(batch), batch.rowCount());
@@ -57,7 +54,7 @@ public final class StatisticsCollector {
         types,
         rowCount,
         columns.stream().map(ColumnCollector::build).toList(),
-        DistinctCount.of(keySketch),
+        distinctKeys.buildCount(),
         new Bytes(BatchCodec.encode(types, sample)));
   }
 

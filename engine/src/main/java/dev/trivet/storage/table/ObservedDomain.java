@@ -8,11 +8,13 @@ import dev.trivet.columnar.Dictionary;
 import dev.trivet.columnar.DictionaryVector;
 import dev.trivet.columnar.Domain;
 import dev.trivet.columnar.LongVector;
-import dev.trivet.columnar.StringPattern;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.encoding.DictionaryBuilder;
+import dev.trivet.columnar.encoding.LongRange;
+import dev.trivet.columnar.encoding.StringChunk;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,15 +37,28 @@ public record ObservedDomain(Domain domain, boolean hasValues) {
   }
 
   public static ObservedDomain compute(DataType type, Vector vector, int rowCount) {
+    return switch (vector) {
+      case LongVector longs ->
+          create(
+              type,
+              longs,
+              rowCount,
+              () -> type.isOrderedLong() ? findRange(longs, rowCount) : Domain.ANY);
+      case ByteStringVector strings -> compute(type, StringChunk.analyzeStrings(strings, rowCount));
+    };
+  }
+
+  public static ObservedDomain compute(DataType type, StringChunk chunk) {
+    return create(type, chunk.rows(), chunk.rowCount(), () -> findValues(chunk));
+  }
+
+  private static ObservedDomain create(
+      DataType type, Vector vector, int rowCount, Supplier<Domain> findDomain) {
     int nullCount = countNulls(vector.nulls(), rowCount);
     if (nullCount == rowCount) {
       return new ObservedDomain(createEmpty(type).domain.withNullable(nullCount > 0), false);
     }
-    Domain domain =
-        switch (vector) {
-          case LongVector longs -> type.isOrderedLong() ? findRange(longs, rowCount) : Domain.ANY;
-          case ByteStringVector strings -> findValues(strings, rowCount);
-        };
+    Domain domain = findDomain.get();
     if (type.equals(DataType.NUMERIC)) {
       domain = domain.withDigits(findDigits(vector, rowCount));
     }
@@ -79,16 +94,8 @@ public record ObservedDomain(Domain domain, boolean hasValues) {
   }
 
   private static Domain findRange(LongVector longs, int rowCount) {
-    long[] values = longs.values();
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int row = 0; row < rowCount; row++) {
-      if (!longs.isNull(row)) {
-        minimum = Math.min(minimum, values[row]);
-        maximum = Math.max(maximum, values[row]);
-      }
-    }
-    return Domain.ofRange(false, minimum, maximum);
+    LongRange range = LongRange.compute(longs.values(), longs.nulls(), 0, rowCount);
+    return Domain.ofRange(false, range.minimum(), range.maximum());
   }
 
   private static Domain.Digits findDigits(Vector numerics, int rowCount) {
@@ -106,12 +113,12 @@ public record ObservedDomain(Domain domain, boolean hasValues) {
     return new Domain.Digits(integerDigits, minScale, maxScale);
   }
 
-  private static Domain findValues(ByteStringVector strings, int rowCount) {
+  private static Domain findValues(StringChunk chunk) {
     DictionaryVector coded =
         DictionaryBuilder.encodeStrings(
-            strings, rowCount, Domain.MAX_VALUE_COUNT, Domain.MAX_VALUE_BYTES);
+            chunk.values(), chunk.valueCount(), Domain.MAX_VALUE_COUNT, Domain.MAX_VALUE_BYTES);
     if (coded == null) {
-      return Domain.ofPattern(false, StringPattern.find(strings, rowCount));
+      return Domain.ofPattern(false, chunk.pattern());
     }
     Dictionary dictionary = coded.dictionary();
     return Domain.ofValues(

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * wrong size or key costs memory or sortedness, but no rows.
  *
  * @param expandedBytes the batch's encoded length if it had no dictionaries
- * @param keys three {@code SortKeys} of equal length: the lowest, the highest, and a sampled one
+ * @param keys three {@code SortKeys} of equal length: a lower bound, an upper bound, and a sample
  */
 public record BatchSummary(int rowCount, int expandedBytes, long[] keys) {
   private static final int KEY_COUNT = 3;

@@ -3,10 +3,8 @@ package dev.trivet.storage.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSizes;
-import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Retry;
 import dev.trivet.columnar.SqlState;
@@ -63,9 +61,8 @@ public final class LoadWriter implements BatchSink {
   private final IoAccount account = BackgroundAccounts.createForLoads();
   private final Map<String, ReplicaSender> senders = new HashMap<>();
   private final BucketPartitioner partitioner;
-  private final RowPermuter permuter = new RowPermuter();
   private final StatisticsCollector statistics;
-  private final BatchBuilder buffer;
+  private final RowBuffer buffer;
   private final StagingEncoder encoder;
   private final long[] bucketRowCounts;
   private final Senders owner = new Senders();
@@ -73,7 +70,6 @@ public final class LoadWriter implements BatchSink {
   private Predicate<String> tryAbandonWorker = _ -> false;
   private Predicate<String> tryAbandonSilentWorker = _ -> false;
   private int batchCount;
-  private long bufferedBytes;
   private boolean isFinished;
   private boolean namesUnreachableWorkers = true;
   private boolean limitsRowBytes = true;
@@ -86,7 +82,7 @@ public final class LoadWriter implements BatchSink {
     types = target.layout().getTypes();
     partitioner = new BucketPartitioner(target);
     statistics = new StatisticsCollector(types);
-    buffer = new BatchBuilder(types);
+    buffer = new RowBuffer(types, 0);
     encoder = new StagingEncoder(target.layout());
     bucketRowCounts = new long[target.replicaMap().getBucketCount()];
     fallbacks = new FallbackRouter(target.replicaMap(), owner::openSender, owner::createSender);
@@ -186,12 +182,10 @@ public final class LoadWriter implements BatchSink {
   public void accept(Batch batch) {
     for (int column = 0; column < types.size(); column++) {
       checkNotNull(column, batch.getColumn(column), batch.rowCount());
-      bufferedBytes += measureBytes(batch.getColumn(column), batch.rowCount());
     }
-    bufferedBytes += (long) batch.rowCount() * ROW_OVERHEAD_BYTES;
     TimeSlice.checkpoint();
-    buffer.append(batch);
-    if (bufferedBytes >= bufferBytes
+    buffer.appendRows(batch);
+    if (buffer.getUsedBytes() + (long) buffer.getRowCount() * ROW_OVERHEAD_BYTES >= bufferBytes
         || buffer.getRowCount() >= (long) bucketRowCounts.length * MAX_BUFFERED_ROWS_PER_BUCKET) {
       flush();
     }
@@ -226,25 +220,16 @@ public final class LoadWriter implements BatchSink {
     }
   }
 
-  private static long measureBytes(Vector vector, int rowCount) {
-    long bytes = (long) rowCount * Long.BYTES;
-    if (vector instanceof ByteStringVector strings) {
-      for (int row = 0; row < rowCount; row++) {
-        bytes += strings.getEnd(row) - strings.getStart(row);
-      }
-    }
-    return bytes;
-  }
-
   private void flush() {
     if (buffer.getRowCount() == 0) {
       return;
     }
     fallbacks.renewProbes();
-    Batch batch = buffer.build();
-    Partitions partitions = partitioner.partition(batch);
-    statistics.add(batch, partitions.keyHashes());
-    int[] starts = permuter.groupRows(batch, partitions.buckets(), bucketRowCounts.length);
+    Batch unsorted = buffer.buildBatch();
+    Partitions partitions = partitioner.partition(unsorted);
+    statistics.add(unsorted, partitions.keyHashes());
+    int[] starts = buffer.groupRows(partitions.buckets(), bucketRowCounts.length);
+    Batch batch = buffer.buildBatch();
     for (int i = 0; i < bucketRowCounts.length; i++) {
       int bucket = i;
       encoder.encodeRange(
@@ -252,7 +237,6 @@ public final class LoadWriter implements BatchSink {
     }
     listSenders().forEach(ReplicaSender::flush);
     buffer.clear();
-    bufferedBytes = 0;
     checkReplicas();
   }
 

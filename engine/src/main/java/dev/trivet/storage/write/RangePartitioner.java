@@ -1,7 +1,6 @@
 package dev.trivet.storage.write;
 
 import dev.trivet.columnar.Batch;
-import dev.trivet.columnar.BatchBuilder;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.storage.format.SortKeys;
@@ -61,10 +60,11 @@ record RangePartitioner(TableLayout layout, long[][] splitters) {
   /** Returns the rows of {@code batches}, in BatchCodec's form, as new batches for each range. */
   List<List<StagedBatch>> partitionRows(List<byte[]> batches) {
     List<DataType> types = layout.getTypes();
-    BatchBuilder builder = new BatchBuilder(types);
-    batches.forEach(bytes -> builder.append(BatchCodec.decode(types, bytes)));
-    Batch rows = builder.build();
-    int[] starts = new RowPermuter().groupRows(rows, findRanges(rows), splitters.length + 1);
+    RowBuffer buffer =
+        new RowBuffer(types, batches.stream().mapToInt(BatchCodec::getRowCount).sum());
+    batches.forEach(bytes -> buffer.appendRows(BatchCodec.decode(types, bytes)));
+    int[] starts = buffer.groupRows(findRanges(buffer.buildBatch()), splitters.length + 1);
+    Batch rows = buffer.buildBatch();
     StagingEncoder encoder = new StagingEncoder(layout);
     List<List<StagedBatch>> ranges = createRanges();
     // With the range as its writer, a batch is spilled beside the others of its range.

@@ -3,7 +3,6 @@ package dev.trivet.storage.write;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.encoding.ByteInput;
-import dev.trivet.columnar.encoding.ByteOutput;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.message.Reply;
@@ -11,6 +10,7 @@ import dev.trivet.io.network.Transport;
 import dev.trivet.storage.file.PeerCalls;
 import dev.trivet.storage.write.StagedRowTransfer.GetSubstitutes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,8 +27,11 @@ public final class ReplicaSender {
   /** Many writers may each have a message of this size waiting on a small worker. */
   static final int MESSAGE_BYTES = 128 << 10;
 
-  /** One message is in flight, and the next grows by doubling. */
+  /** One message is in flight, and the next is copied from its batches. */
   static final int MESSAGE_COPY_COUNT = 3;
+
+  /** The heap of a batch beside its bytes, which also exceeds its header in a message. */
+  private static final int ENTRY_OVERHEAD_BYTES = 160;
 
   private static final Duration FAILURE_CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -52,7 +55,8 @@ public final class ReplicaSender {
   private final IoAccount account;
   private final AppendRows request;
   private final @Nullable Owner owner;
-  private ByteOutput message = new ByteOutput();
+  private final List<BatchEntry> unsentEntries = new ArrayList<>();
+  private int unsentBytes;
 
   private CompletableFuture<?> inFlight = CompletableFuture.completedFuture(null);
 
@@ -99,13 +103,15 @@ public final class ReplicaSender {
 
   /** Returns whether a batch is not yet sent or not yet acknowledged. */
   boolean hasPendingRows() {
-    return failure == null && (message.getSize() > 0 || inFlight.state() != Future.State.SUCCESS);
+    return failure == null
+        && (!unsentEntries.isEmpty() || inFlight.state() != Future.State.SUCCESS);
   }
 
   public void addBatch(BatchEntry entry) {
     if (failure == null) {
-      entry.write(message);
-      if (message.getSize() >= MESSAGE_BYTES) {
+      unsentEntries.add(entry);
+      unsentBytes += entry.bytes().length + ENTRY_OVERHEAD_BYTES;
+      if (unsentBytes >= MESSAGE_BYTES) {
         flush();
       }
     } else if (owner != null && substituteIds.containsKey(entry.bucket())) {
@@ -117,7 +123,7 @@ public final class ReplicaSender {
 
   /** Sends what was added, after the previous message's reply. */
   void flush() {
-    if (message.getSize() == 0) {
+    if (unsentEntries.isEmpty()) {
       return;
     }
     awaitReply();
@@ -125,13 +131,19 @@ public final class ReplicaSender {
       recordFailure(createUnreachableError());
     }
     if (failure == null) {
-      byte[] payload = message.toByteArray();
+      byte[] payload = BatchEntry.encodeEntries(takeUnsentEntries());
       AtomicReference<byte[]> reference = new AtomicReference<>(payload);
       unacknowledgedPayload = reference;
       inFlight = sendRows(payload);
       var _ = inFlight.thenRun(() -> reference.set(Reply.NO_PAYLOAD));
     }
-    message = new ByteOutput();
+  }
+
+  private List<BatchEntry> takeUnsentEntries() {
+    List<BatchEntry> entries = List.copyOf(unsentEntries);
+    unsentEntries.clear();
+    unsentBytes = 0;
+    return entries;
   }
 
   private CompletableFuture<Reply<Void>> sendRows(byte[] payload) {
@@ -191,10 +203,9 @@ public final class ReplicaSender {
     if (error.getSqlState() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE) {
       substituteIds = fetchSubstituteIds();
     }
-    byte[] unsentPayload = message.toByteArray();
-    message = new ByteOutput();
+    List<BatchEntry> entries = takeUnsentEntries();
     redirectBatches(unacknowledgedPayload.getAndSet(Reply.NO_PAYLOAD));
-    redirectBatches(unsentPayload);
+    entries.forEach(this::addBatch);
   }
 
   private Map<Integer, String> fetchSubstituteIds() {
