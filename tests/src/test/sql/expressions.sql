@@ -39,7 +39,7 @@ SELECT i & 3, i << 30, b >> 62, gcd(i, 21), width_bucket(d, 0, 20, 4), greatest(
 --> NULL|NULL|NULL|NULL|NULL|NULL|NULL
 SELECT upper(t), initcap(t), length(t), substring(t FROM 0 FOR 3), right(t, -2), split_part(t, ',', -1), strpos(t, ',') FROM s;
 --> A,B,,50%|A,B,,50%|8|a,|b,,50%|50%|2
---> HELLO, WöRLD|Hello, WöRld|12|He|llo, wörld| wörld|6
+--> HELLO, WÖRLD|Hello, Wörld|12|He|llo, wörld| wörld|6
 --> NULL|NULL|NULL|NULL|NULL|NULL|NULL
 SELECT lpad(v, 6, 'xy'), translate(t, 'lö,', 'L0'), overlay(t PLACING '__' FROM 2), trim(BOTH 'Ha%' FROM t), md5(v) FROM s;
 --> NULL|NULL|NULL|NULL|NULL

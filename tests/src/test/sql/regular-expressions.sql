@@ -28,7 +28,7 @@ SELECT id, regexp_replace(input, pattern, '<\1,\2,\3>', 'g'), substring(input FR
 
 -- Options and syntax.
 SELECT 'É' ~* 'é', 'A' ~* '[^a]', 'a' ~* '[[:upper:]]', E'\013' ~ '\s', 'A' ~ '(?i)a', 'a.c' ~ '***=a.c';
---> f|f|t|t|t|t
+--> t|f|t|t|t|t
 SELECT regexp_like(E'\n', '[^a]', 'n'), regexp_like(E'a\nb', '^b', 'w'), regexp_like(E'a\nb', '^b', 'p'),
   regexp_like('ab', 'a b # comment', 'x'), regexp_like('ab', 'a.', 'q'), 'é' ~ '\u00e9', 'ab' ~ '\x61b';
 --> f|t|f|t|f|t|f

@@ -8,4 +8,4 @@ SELECT lower(value), upper(value), length(value), length(lower(value) || value) 
 --> az|AZ|2|4
 --> eight ch|EIGHT CH|8|16
 --> ||0|0
---> ÁÚáú€zz😀ÁÚáúaa|ÁÚáú€ZZ😀ÁÚáúAA|14|28
+--> áúáú€zz😀áúáúaa|ÁÚÁÚ€ZZ😀ÁÚÁÚAA|14|28

@@ -50,8 +50,8 @@ class LayeringTest {
           List.of(
               "io", "io.cpu", "io.disk", "io.external", "io.message", "io.network", "io.control"),
           List.of(
-              "expression.regex",
               "expression.value",
+              "expression.regex",
               "expression.datetime",
               "expression.text",
               "expression.kernel",

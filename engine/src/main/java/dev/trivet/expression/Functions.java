@@ -6,6 +6,8 @@ import static dev.trivet.columnar.DataType.TEXT;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.function.FunctionRegistry;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.expression.value.Errors;
 import dev.trivet.expression.value.NumericMath;
 import dev.trivet.plan.Expression;
@@ -18,6 +20,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * casts, result types and errors. A call whose arguments are all constants is folded.
  */
 public final class Functions {
+  private static final Set<String> NEGATED_MATCHES = Set.of("!~~", "!~~*", "!~", "!~*");
+
   private Functions() {}
 
   /** Like the three-argument form in UTC, for planners, whose operands need no session zone. */
@@ -56,6 +61,13 @@ public final class Functions {
   }
 
   private static Expression resolveCall(String name, List<Expression> arguments, ZoneId zone) {
+    String baseName = CharacterType.getBaseFunction(name);
+    if (NEGATED_MATCHES.contains(baseName) && arguments.size() == 2) {
+      return resolveCall("not", List.of(resolve(name.substring(1), arguments, zone)), zone);
+    }
+    if (!baseName.equals(name)) {
+      return selectAsciiVariant(resolveCall(baseName, arguments, zone));
+    }
     if (arguments.size() == 2) {
       Expression binary = resolveBinary(name, arguments.get(0), arguments.get(1), zone);
       if (binary != null) {
@@ -83,6 +95,17 @@ public final class Functions {
     };
   }
 
+  /** Only some overloads of {@code substring} and {@code ~} have a variant. */
+  private static Expression selectAsciiVariant(Expression resolved) {
+    if (!(resolved instanceof Call call)) {
+      return resolved;
+    }
+    Call variant =
+        new Call(
+            CharacterType.ASCII.qualifyFunction(call.function()), call.arguments(), call.type());
+    return FunctionRegistry.findOverload(variant).isPresent() ? variant : call;
+  }
+
   /**
    * The check is a call of its own, so that rounding to a valid constant scale stays infallible.
    */
@@ -103,9 +126,8 @@ public final class Functions {
       case "!=" -> resolve("<>", operands, zone);
       case "+", "-", "*", "/", "%" -> ArithmeticResolver.resolve(name, left, right, zone);
       case "~~" -> resolve("like", operands, zone);
-      case "~~*" -> resolve("ilike", operands, zone);
-      case "!~~", "!~~*", "!~", "!~*" ->
-          resolve("not", List.of(resolve(name.substring(1), operands, zone)), zone);
+      case "~~*" -> resolveCall("ilike", operands, zone);
+
       case "||" -> resolveConcatenation(left, right, zone);
       case "timezone" -> {
         if (right.type().kind() == Kind.TIME) {

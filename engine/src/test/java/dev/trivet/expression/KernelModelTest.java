@@ -60,7 +60,7 @@ class KernelModelTest {
       byte[] data = (prefix + text + createText("ab", 10)).getBytes(UTF_8);
       int end = prefix.length() + text.getBytes(UTF_8).length;
 
-      assertThat(new LikePattern(pattern, "", false).matches(data, prefix.length(), end))
+      assertThat(new LikePattern(pattern, "", null).matches(data, prefix.length(), end))
           .as("%s LIKE %s", text, pattern)
           .isEqualTo(Pattern.matches(pattern.replace("%", ".*"), text));
     }

@@ -32,7 +32,7 @@ final class PrivilegeAnswers {
   static final String FUNCTION_BODY =
       """
       (SELECT is_held FROM call_rows WHERE role_key = $1::text
-        AND object_key = replace($2::text, '"', '') AND privilege_key = upper($3::text))""";
+        AND object_key = replace($2::text, '"', '') AND privilege_key = upper($3::text COLLATE "C"))""";
 
   static final List<ColumnDefinition> COLUMNS =
       List.of(

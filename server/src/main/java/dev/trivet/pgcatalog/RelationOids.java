@@ -3,7 +3,8 @@ package dev.trivet.pgcatalog;
 import dev.trivet.catalog.ObjectKind;
 import dev.trivet.catalog.Schema;
 import dev.trivet.columnar.DataType;
-import dev.trivet.expression.value.Strings;
+import dev.trivet.expression.value.CharacterType;
+import dev.trivet.expression.value.LetterCase;
 import dev.trivet.pgcatalog.CatalogDefinitions.ColumnDefinition;
 import dev.trivet.plan.Expression;
 import dev.trivet.sql.Identifiers;
@@ -35,9 +36,12 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
   static final String FUNCTION_BODY =
       """
       (SELECT min(oid) FROM call_rows WHERE object_key =
-        lower(split_part(%1$s, '"', 1)) || replace(split_part(%1$s, '"', 2), '.', chr(2)) ||
-        lower(split_part(%1$s, '"', 3)) || replace(split_part(%1$s, '"', 4), '.', chr(2)) ||
-        lower(split_part(%1$s, '"', 5)) || replace(split_part(%1$s, '"', 6), '.', chr(2)))"""
+        lower(split_part(%1$s, '"', 1) COLLATE "C") ||
+        replace(split_part(%1$s, '"', 2), '.', chr(2)) ||
+        lower(split_part(%1$s, '"', 3) COLLATE "C") ||
+        replace(split_part(%1$s, '"', 4), '.', chr(2)) ||
+        lower(split_part(%1$s, '"', 5) COLLATE "C") ||
+        replace(split_part(%1$s, '"', 6), '.', chr(2)))"""
           .formatted("replace($1::text, '\"\"', chr(1))");
 
   static final List<ColumnDefinition> COLUMNS =
@@ -156,7 +160,9 @@ record RelationOids(CatalogSource source, ObjectListing objects) {
     return IntStream.range(0, Math.min(6, parts.length))
         .mapToObj(
             index ->
-                index % 2 == 0 ? Strings.changeCase(parts[index], false) : escapeName(parts[index]))
+                index % 2 == 0
+                    ? LetterCase.convert(parts[index], false, CharacterType.ASCII)
+                    : escapeName(parts[index]))
         .collect(Collectors.joining());
   }
 

@@ -178,6 +178,20 @@ class StoredClusterTest extends ClusterFixture {
   }
 
   @Test
+  void dropsItsStatesOfAsciiCaseConversion() throws IOException, SQLException {
+    copyDirectory(STORED_CLUSTERS.resolve("format-7"), directory);
+    startCluster(OPTIONS);
+    assertUnicodeViews("case_in_snapshot");
+    assertUnicodeViews("case_in_log");
+  }
+
+  @Test
+  void restoresNoStateOfAsciiCaseConversion() throws IOException, SQLException {
+    restoreBackup("format-7");
+    assertUnicodeViews("case_in_log");
+  }
+
+  @Test
   void restoresItsUnenforcedKeysAndEveryType() throws IOException, SQLException {
     restoreBackup("format-7");
     try (Connection connection = cluster.connect()) {
@@ -326,6 +340,31 @@ class StoredClusterTest extends ClusterFixture {
     startCluster(1, 3);
     try (Connection connection = cluster.connect()) {
       Jdbc.execute(connection, "CALL trivet.restore('%s')".formatted(backupDirectory));
+    }
+  }
+
+  /** Checks that no query or refresh reuses what {@code letter-case.sql} has computed. */
+  private void assertUnicodeViews(String schemaName) throws SQLException {
+    try (Connection connection = cluster.connect()) {
+      Jdbc.execute(connection, "SET trivet.result_cache = on; SET search_path = " + schemaName);
+      assertThat(
+              queryRows(connection, "SELECT * FROM converted WHERE quantity IN (1, 4) ORDER BY 1"))
+          .containsExactly("1|JALAPEÑO|jalapeño|f", "4|ÉCLAIR|éclair|t");
+      assertThat(
+              queryRows(connection, "SELECT upper(name), sum(quantity) FROM products GROUP BY 1"))
+          .containsExactlyInAnyOrder("JALAPEÑO|3", "ÉCLAIR|28");
+      assertThat(queryRows(connection, "TABLE merged"))
+          .containsExactlyInAnyOrder("JALAPEñO|1", "JALAPEÑO|2", "ÉCLAIR|20", "éCLAIR|8");
+
+      Jdbc.execute(connection, "REFRESH MATERIALIZED VIEW over_view");
+      assertThat(queryRows(connection, "TABLE over_view")).containsExactlyInAnyOrder("f|3", "t|28");
+      Jdbc.execute(connection, "INSERT INTO products VALUES ('éCLAIR', 32)");
+      Jdbc.execute(
+          connection, "REFRESH MATERIALIZED VIEW merged; REFRESH MATERIALIZED VIEW appended");
+      assertThat(queryRows(connection, "TABLE merged"))
+          .containsExactlyInAnyOrder("JALAPEÑO|3", "ÉCLAIR|60");
+      assertThat(queryRows(connection, "SELECT name, sum(quantity) FROM appended GROUP BY 1"))
+          .containsExactly("éclair|60");
     }
   }
 

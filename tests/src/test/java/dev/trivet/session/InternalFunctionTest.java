@@ -13,6 +13,7 @@ class InternalFunctionTest extends SqlClientTestBase {
         "pg_catalog.digest_row(1)",
         "is_sampled(0.5, 'a', 1)",
         "is_null(1)",
+        "upper_ascii('a')",
         "is_not_distinct_from(1, 1)",
         "parse_text('a')",
         "restrict_interval(interval '1 day', 'unknown', 3)",

@@ -19,7 +19,11 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** A private instance of Debian's PostgreSQL with the C collation, as the reference for results. */
+/**
+ * A private instance of Debian's PostgreSQL, as the reference for results. It sorts by code point,
+ * and takes letter case and character classes from the C library's {@code C.UTF-8}. For common
+ * letters those equal PostgreSQL 17's built-in ones, and {@code UnicodeTest} covers the others.
+ */
 public final class PostgresServer implements Reference {
   private static final Path INSTALLATIONS = Path.of("/usr/lib/postgresql");
   private static final String USER = "postgres";
@@ -109,6 +113,7 @@ public final class PostgresServer implements Reference {
         "--auth=scram-sha-256",
         "--pwfile=password",
         "--locale=C",
+        "--lc-ctype=C.UTF-8",
         "-E",
         "UTF8",
         "--no-sync");

@@ -20,6 +20,7 @@ import dev.trivet.expression.value.Strings;
 import dev.trivet.expression.value.TypeRanges;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +153,7 @@ final class DateTemplatePrinter {
     String cased =
         item.text().equals(item.keyword())
             ? name
-            : name.substring(0, upperCount) + Strings.changeCase(name.substring(upperCount), false);
+            : name.substring(0, upperCount) + name.substring(upperCount).toLowerCase(Locale.ROOT);
     return item.compact() ? cased : cased + " ".repeat(Math.max(0, width - name.length()));
   }
 

@@ -2,6 +2,7 @@ package dev.trivet.expression.function;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.expression.datetime.IntervalQualifier;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /** The overloads of all functions and operators that {@code RowEvaluator} runs. */
 public final class FunctionRegistry {
@@ -62,8 +64,16 @@ public final class FunctionRegistry {
     return registry;
   }
 
+  /** Returns whether {@code name} has a variant for each {@link CharacterType}. */
+  public static boolean dependsOnCharacterType(String name) {
+    return INSTANCE.overloads.containsKey(CharacterType.ASCII.qualifyFunction(name));
+  }
+
+  /** Returns the names without those of variants. */
   public static Set<String> listNames() {
-    return Set.copyOf(INSTANCE.overloads.keySet());
+    return INSTANCE.overloads.keySet().stream()
+        .map(CharacterType::getBaseFunction)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public static List<Overload> getOverloads(String name) {

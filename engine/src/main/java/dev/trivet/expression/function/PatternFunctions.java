@@ -8,6 +8,7 @@ import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.expression.regex.RegexMatcher;
 import dev.trivet.expression.text.LikePattern;
 import dev.trivet.expression.text.SimilarPattern;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.expression.value.Errors;
 import dev.trivet.expression.value.Strings;
 import java.util.Objects;
@@ -18,58 +19,68 @@ import org.jspecify.annotations.Nullable;
 final class PatternFunctions {
   private static final String DEFAULT_ESCAPE = "\\";
 
-  private PatternFunctions() {}
+  private final CharacterType characterType;
+
+  private PatternFunctions(CharacterType characterType) {
+    this.characterType = characterType;
+  }
 
   static void register(FunctionRegistry registry) {
     registry
         .define("like", BOOLEAN, TEXT, TEXT, TEXT)
         .withOptional(1)
-        .computeBoolean(row -> matchesLike(row, false));
+        .computeBoolean(row -> matchesLike(row, null));
+    for (CharacterType characterType : CharacterType.values()) {
+      new PatternFunctions(characterType).registerVariants(registry);
+    }
+  }
+
+  private void registerVariants(FunctionRegistry registry) {
     registry
-        .define("ilike", BOOLEAN, TEXT, TEXT, TEXT)
+        .define(characterType.qualifyFunction("ilike"), BOOLEAN, TEXT, TEXT, TEXT)
         .withOptional(1)
-        .computeBoolean(row -> matchesLike(row, true));
+        .computeBoolean(row -> matchesLike(row, characterType));
     registry
-        .define("similar_to", BOOLEAN, TEXT, TEXT, TEXT)
+        .define(characterType.qualifyFunction("similar_to"), BOOLEAN, TEXT, TEXT, TEXT)
         .withOptional(1)
         .computeBoolean(row -> containsMatch(getSimilarMatcher(row), row));
     registry
-        .define("~", BOOLEAN, TEXT, TEXT)
+        .define(characterType.qualifyFunction("~"), BOOLEAN, TEXT, TEXT)
         .computeBoolean(row -> containsMatch(getMatcher(row, ""), row));
     registry
-        .define("~*", BOOLEAN, TEXT, TEXT)
+        .define(characterType.qualifyFunction("~*"), BOOLEAN, TEXT, TEXT)
         .computeBoolean(row -> containsMatch(getMatcher(row, "i"), row));
     registry
-        .define("regexp_like", BOOLEAN, TEXT, TEXT, TEXT)
+        .define(characterType.qualifyFunction("regexp_like"), BOOLEAN, TEXT, TEXT, TEXT)
         .withOptional(1)
-        .computeBoolean(PatternFunctions::matchesWithFlags);
+        .computeBoolean(this::matchesWithFlags);
     registry
-        .define("regexp_count", INTEGER, TEXT, TEXT)
+        .define(characterType.qualifyFunction("regexp_count"), INTEGER, TEXT, TEXT)
         .computeLong(row -> createMatcher(row, "").consumeText(PatternFunctions::countMatches));
     registry
-        .define("regexp_substr", TEXT, TEXT, TEXT)
+        .define(characterType.qualifyFunction("regexp_substr"), TEXT, TEXT, TEXT)
         .computeObject(row -> findGroup(createMatcher(row, ""), 0));
     registry
-        .define("substring", TEXT, TEXT, TEXT)
+        .define(characterType.qualifyFunction("substring"), TEXT, TEXT, TEXT)
         .computeObject(row -> findGroup(createMatcher(row, ""), 1));
     registry
-        .define("substring", TEXT, TEXT, TEXT, TEXT)
+        .define(characterType.qualifyFunction("substring"), TEXT, TEXT, TEXT, TEXT)
         .computeObject(row -> findGroup(getSimilarMatcher(row).resetText(row.getString(0)), 1));
     registry
-        .define("regexp_replace", TEXT, TEXT, TEXT, TEXT, TEXT)
+        .define(characterType.qualifyFunction("regexp_replace"), TEXT, TEXT, TEXT, TEXT, TEXT)
         .withOptional(1)
-        .computeObject(PatternFunctions::replaceMatches);
+        .computeObject(this::replaceMatches);
   }
 
-  private static boolean matchesLike(Arguments row, boolean ignoresCase) {
+  private static boolean matchesLike(Arguments row, @Nullable CharacterType caseFolding) {
     LikePattern pattern =
         row.getParsed(
-            1, 2, text -> new LikePattern(text, row.getString(2, DEFAULT_ESCAPE), ignoresCase));
+            1, 2, text -> new LikePattern(text, row.getString(2, DEFAULT_ESCAPE), caseFolding));
     ByteStringVector text = (ByteStringVector) row.getVector(0);
     return pattern.matches(text.data(), text.getStart(row.getRow()), text.getEnd(row.getRow()));
   }
 
-  private static boolean matchesWithFlags(Arguments row) {
+  private boolean matchesWithFlags(Arguments row) {
     String flags = row.getString(2, "");
     if (flags.contains("g")) {
       throw Errors.createInvalidParameter("regexp_like() does not support the \"global\" option");
@@ -84,20 +95,24 @@ final class PatternFunctions {
   }
 
   /** Matches the second argument against the first. */
-  private static RegexMatcher createMatcher(Arguments row, String flags) {
+  private RegexMatcher createMatcher(Arguments row, String flags) {
     ByteStringVector text = (ByteStringVector) row.getVector(0);
     return getMatcher(row, flags)
         .resetText(text.data(), text.getStart(row.getRow()), text.getEnd(row.getRow()));
   }
 
   /** Only the last argument may determine {@code flags}. */
-  private static RegexMatcher getMatcher(Arguments row, String flags) {
-    return row.getParsed(1, row.getCount() - 1, pattern -> new RegexMatcher(pattern, flags));
+  private RegexMatcher getMatcher(Arguments row, String flags) {
+    return row.getParsed(
+        1, row.getCount() - 1, pattern -> new RegexMatcher(pattern, flags, characterType));
   }
 
-  private static RegexMatcher getSimilarMatcher(Arguments row) {
+  private RegexMatcher getSimilarMatcher(Arguments row) {
     return row.getParsed(
-        1, 2, pattern -> SimilarPattern.compile(pattern, row.getString(2, DEFAULT_ESCAPE)));
+        1,
+        2,
+        pattern ->
+            SimilarPattern.compile(pattern, row.getString(2, DEFAULT_ESCAPE), characterType));
   }
 
   private static long countMatches(RegexMatcher matcher) {
@@ -116,7 +131,7 @@ final class PatternFunctions {
         .orElse(null);
   }
 
-  private static String replaceMatches(Arguments row) {
+  private String replaceMatches(Arguments row) {
     String flags = row.getString(3, "");
     return createMatcher(row, flags.replace("g", ""))
         .consumeText(

@@ -10,7 +10,9 @@ import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.kernel.StringKernels;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.expression.value.Errors;
+import dev.trivet.expression.value.LetterCase;
 import dev.trivet.expression.value.Strings;
 import dev.trivet.io.cpu.TimeSlice;
 import java.security.MessageDigest;
@@ -31,6 +33,9 @@ final class StringFunctions {
     registerMeasures(registry);
     registerSlices(registry);
     registerTransformations(registry);
+    for (CharacterType characterType : CharacterType.values()) {
+      registerCaseConversions(registry, characterType);
+    }
   }
 
   private static void registerMeasures(FunctionRegistry registry) {
@@ -96,11 +101,33 @@ final class StringFunctions {
     }
   }
 
+  private static void registerCaseConversions(
+      FunctionRegistry registry, CharacterType characterType) {
+    registry
+        .define(characterType.qualifyFunction("initcap"), TEXT, TEXT)
+        .withTraits(INFALLIBLE)
+        .computeRow(
+            (row, _, output) ->
+                ((BytesVectorBuilder) output)
+                    .append(LetterCase.capitalizeWords(row.getBytes(0), characterType)));
+    for (String name : List.of("lower", "upper")) {
+      boolean upper = name.equals("upper");
+      registry
+          .define(characterType.qualifyFunction(name), TEXT, TEXT)
+          .withTraits(INFALLIBLE)
+          .computeRow(
+              (row, _, output) ->
+                  ((BytesVectorBuilder) output)
+                      .append(LetterCase.convertBytes(row.getBytes(0), upper, characterType)));
+    }
+  }
+
   private static void registerTransformations(FunctionRegistry registry) {
     Map.<String, UnaryOperator<String>>of(
-            "initcap", StringFunctions::capitalizeWords,
-            "reverse", text -> new StringBuilder(text).reverse().toString(),
-            "md5", StringFunctions::computeMd5)
+            "reverse",
+            text -> new StringBuilder(text).reverse().toString(),
+            "md5",
+            StringFunctions::computeMd5)
         .forEach(
             (name, function) ->
                 registry
@@ -111,15 +138,6 @@ final class StringFunctions {
         .define("||", TEXT, TEXT, TEXT)
         .withTraits(INFALLIBLE)
         .computeRow((row, _, output) -> appendConcatenation(row, (BytesVectorBuilder) output));
-    for (String name : List.of("lower", "upper")) {
-      boolean upper = name.equals("upper");
-      registry
-          .define(name, TEXT, TEXT)
-          .withTraits(INFALLIBLE)
-          .computeRow(
-              (row, _, output) ->
-                  ((BytesVectorBuilder) output).append(Strings.changeCase(row.getBytes(0), upper)));
-    }
     registry
         .define("replace", TEXT, TEXT, TEXT, TEXT)
         .computeObject(row -> replace(row.getString(0), row.getString(1), row.getString(2)));
@@ -210,16 +228,6 @@ final class StringFunctions {
   private static int findPartEnd(String text, String delimiter, int start) {
     int end = delimiter.isEmpty() ? -1 : Strings.findSubstring(text, delimiter, start);
     return end < 0 ? text.length() : end;
-  }
-
-  private static String capitalizeWords(String text) {
-    char[] characters = text.toCharArray();
-    boolean startsWord = true;
-    for (int index = 0; index < characters.length; index++) {
-      characters[index] = Strings.changeCase(characters[index], startsWord);
-      startsWord = characters[index] >= 0x80 || !Character.isLetterOrDigit(characters[index]);
-    }
-    return new String(characters);
   }
 
   private static String replace(String text, String target, String replacement) {

@@ -8,8 +8,11 @@ import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.LongVector;
 import dev.trivet.columnar.Vector;
+import dev.trivet.expression.value.CharacterType;
+import dev.trivet.expression.value.LetterCase;
 import dev.trivet.expression.value.Strings;
 import dev.trivet.plan.Expression.Call;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,19 +25,14 @@ public final class StringKernels {
   /** Returns null if {@code call} has no kernel. */
   public static @Nullable CompiledExpression findKernel(
       Call call, List<CompiledExpression> arguments) {
-    return switch (call.function()) {
+    return switch (CharacterType.getBaseFunction(call.function())) {
       case "length", "char_length", "character_length" -> {
         ResultBuffer buffer = new ResultBuffer();
         yield batch ->
             countCharacters(
                 (ByteStringVector) arguments.getFirst().evaluate(batch), batch.rowCount(), buffer);
       }
-      case "lower", "upper" -> {
-        BytesVectorBuilder output = new BytesVectorBuilder();
-        boolean upper = call.function().equals("upper");
-        yield batch ->
-            changeCase(arguments.getFirst().evaluate(batch), batch.rowCount(), upper, output);
-      }
+      case "lower", "upper" -> createCaseKernel(call, arguments.getFirst());
       default -> null;
     };
   }
@@ -59,8 +57,27 @@ public final class StringKernels {
     return new LongVector(counts, text.nulls());
   }
 
+  private static CompiledExpression createCaseKernel(Call call, CompiledExpression argument) {
+    BytesVectorBuilder output = new BytesVectorBuilder();
+    String function = CharacterType.getBaseFunction(call.function());
+    boolean upper = function.equals("upper");
+    CharacterType characterType =
+        function.equals(call.function()) ? CharacterType.UNICODE : CharacterType.ASCII;
+    return batch ->
+        changeCase(
+            (ByteStringVector) argument.evaluate(batch),
+            batch.rowCount(),
+            upper,
+            characterType,
+            output);
+  }
+
   private static Vector changeCase(
-      Vector text, int rowCount, boolean upper, BytesVectorBuilder output) {
+      ByteStringVector text,
+      int rowCount,
+      boolean upper,
+      CharacterType characterType,
+      BytesVectorBuilder output) {
     if (rowCount > 1
         && BatchSizes.getMaxStringBytes(new Batch(rowCount, text))
             > BufferLimits.getMaxStringBytes(rowCount)) {
@@ -70,7 +87,20 @@ public final class StringKernels {
     output.appendRange(text, 0, rowCount);
     BytesVector result = output.build();
     Strings.chargeLongOperation(output.getStringBytes());
-    Strings.changeCase(result.data(), output.getStringBytes(), upper);
-    return result;
+    if (LetterCase.tryConvertInPlace(
+        result.data(), output.getStringBytes(), upper, characterType)) {
+      return result;
+    }
+
+    output.clear();
+    for (int row = 0; row < rowCount; row++) {
+      if (text.isNull(row)) {
+        output.appendNull();
+      } else {
+        byte[] value = Arrays.copyOfRange(text.data(), text.getStart(row), text.getEnd(row));
+        output.append(LetterCase.convertBytes(value, upper, characterType));
+      }
+    }
+    return output.build();
   }
 }

@@ -1,6 +1,7 @@
 package dev.trivet.expression.regex;
 
 import dev.trivet.columnar.HeapAccount;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.io.cpu.TimeSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -81,7 +82,7 @@ final class LazyDfa {
     State next =
         new State(
             nfa.findTargets(symbol),
-            symbol == '\n' ? "\n" : CharacterClasses.isWord(symbol) ? "a" : " ");
+            symbol == '\n' ? "\n" : CharacterType.ASCII.isWord(symbol) ? "a" : " ");
     if (!states.contains(next)) {
       if (states.size() == MAX_STATE_COUNT) {
         return UNDECIDED;

@@ -2,6 +2,7 @@ package dev.trivet.expression.regex;
 
 import static dev.trivet.expression.regex.Automaton.NO_MATCH;
 
+import dev.trivet.expression.value.CharacterType;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -35,8 +36,8 @@ public final class RegexMatcher {
   private @Nullable LazyDfa dfa;
 
   /** {@code flags} are those of {@code regexp_like}. */
-  public RegexMatcher(String pattern, String flags) {
-    RegexParser parser = new RegexParser(pattern, flags);
+  public RegexMatcher(String pattern, String flags, CharacterType characterType) {
+    RegexParser parser = new RegexParser(pattern, flags, characterType);
     RegexCompiler compiler = new RegexCompiler();
     syntax = parser.parsePattern();
     root = compiler.compileNode(syntax);

@@ -1,5 +1,6 @@
 package dev.trivet.expression.regex;
 
+import dev.trivet.expression.value.CharacterType;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -25,8 +26,8 @@ sealed interface RegexNode {
   record Repetition(RegexNode body, int minimum, int maximum, Preference preference)
       implements RegexNode {}
 
-  /** A condition on the characters around an offset. */
-  enum Assertion implements RegexNode {
+  /** The kinds of {@link Assertion}. */
+  enum Anchor {
     TEXT_START,
     TEXT_END,
     LINE_START,
@@ -34,20 +35,23 @@ sealed interface RegexNode {
     WORD_START,
     WORD_END,
     WORD_BOUNDARY,
-    NOT_WORD_BOUNDARY;
+    NOT_WORD_BOUNDARY
+  }
 
+  /** A condition on the characters around an offset. */
+  record Assertion(Anchor anchor, CharacterType type) implements RegexNode {
     boolean holdsAt(String text, int offset) {
-      int before = offset == 0 ? '\n' : text.charAt(offset - 1);
-      int after = offset == text.length() ? '\n' : text.charAt(offset);
-      return switch (this) {
+      int before = offset == 0 ? '\n' : text.codePointBefore(offset);
+      int after = offset == text.length() ? '\n' : text.codePointAt(offset);
+      return switch (anchor) {
         case TEXT_START -> offset == 0;
         case TEXT_END -> offset == text.length();
         case LINE_START -> before == '\n';
         case LINE_END -> after == '\n';
-        case WORD_START -> !CharacterClasses.isWord(before) && CharacterClasses.isWord(after);
-        case WORD_END -> CharacterClasses.isWord(before) && !CharacterClasses.isWord(after);
-        case WORD_BOUNDARY -> CharacterClasses.isWord(before) != CharacterClasses.isWord(after);
-        case NOT_WORD_BOUNDARY -> !WORD_BOUNDARY.holdsAt(text, offset);
+        case WORD_START -> !type.isWord(before) && type.isWord(after);
+        case WORD_END -> type.isWord(before) && !type.isWord(after);
+        case WORD_BOUNDARY -> type.isWord(before) != type.isWord(after);
+        case NOT_WORD_BOUNDARY -> type.isWord(before) == type.isWord(after);
       };
     }
   }
@@ -78,7 +82,7 @@ sealed interface RegexNode {
   default boolean canStartWith(int code, boolean restCanStart) {
     return switch (this) {
       case CharacterSet set -> set.members().test(code);
-      case Assertion assertion -> restCanStart && assertion != Assertion.TEXT_START;
+      case Assertion assertion -> restCanStart && assertion.anchor() != Anchor.TEXT_START;
       case Repetition repetition when repetition.minimum() == 0 && restCanStart -> true;
       case Sequence sequence -> {
         boolean canStart = restCanStart;

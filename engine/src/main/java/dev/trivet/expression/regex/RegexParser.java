@@ -7,12 +7,14 @@ import static dev.trivet.expression.regex.RegexScanner.createSyntaxError;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.regex.RegexNode.Alternation;
+import dev.trivet.expression.regex.RegexNode.Anchor;
 import dev.trivet.expression.regex.RegexNode.Assertion;
 import dev.trivet.expression.regex.RegexNode.Capture;
 import dev.trivet.expression.regex.RegexNode.CharacterSet;
 import dev.trivet.expression.regex.RegexNode.Preference;
 import dev.trivet.expression.regex.RegexNode.Repetition;
 import dev.trivet.expression.regex.RegexNode.Sequence;
+import dev.trivet.expression.value.CharacterType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,18 +28,19 @@ final class RegexParser {
   private static final int MAX_ATOM_COUNT = 2000;
   private static final String UNBALANCED_PARENTHESES = "parentheses () not balanced";
   private static final String INVALID_OPERAND = "quantifier operand invalid";
-  private static final Map<String, Assertion> ASSERTIONS =
+  private static final Map<String, Anchor> ASSERTIONS =
       Map.of(
-          "\\A", Assertion.TEXT_START,
-          "\\Z", Assertion.TEXT_END,
-          "\\m", Assertion.WORD_START,
-          "\\M", Assertion.WORD_END,
-          "\\y", Assertion.WORD_BOUNDARY,
-          "\\Y", Assertion.NOT_WORD_BOUNDARY,
-          "[[:<:]]", Assertion.WORD_START,
-          "[[:>:]]", Assertion.WORD_END);
+          "\\A", Anchor.TEXT_START,
+          "\\Z", Anchor.TEXT_END,
+          "\\m", Anchor.WORD_START,
+          "\\M", Anchor.WORD_END,
+          "\\y", Anchor.WORD_BOUNDARY,
+          "\\Y", Anchor.NOT_WORD_BOUNDARY,
+          "[[:<:]]", Anchor.WORD_START,
+          "[[:>:]]", Anchor.WORD_END);
 
   private final RegexScanner scanner;
+  private final CharacterType characterType;
   private boolean ignoresCase;
   private boolean excludesNewline;
   private boolean anchorsAtLines;
@@ -48,7 +51,8 @@ final class RegexParser {
   /** Counts a repeated atom once per copy in the automaton. */
   private int atomCount;
 
-  RegexParser(String pattern, String flags) {
+  RegexParser(String pattern, String flags, CharacterType characterType) {
+    this.characterType = characterType;
     scanner = new RegexScanner(pattern);
     for (int flag : flags.codePoints().toArray()) {
       if (!applyFlag(flag)) {
@@ -104,7 +108,7 @@ final class RegexParser {
       return;
     }
     scanner.skipPrefix("***:");
-    if (CharacterClasses.isLetter(scanner.peekCharacter(2)) && scanner.skipPrefix("(?")) {
+    if (characterType.isLetter(scanner.peekCharacter(2)) && scanner.skipPrefix("(?")) {
       while (!scanner.skipPrefix(")")) {
         if (!applyFlag(scanner.readCharacter())) {
           throw createSyntaxError("invalid embedded option");
@@ -130,12 +134,13 @@ final class RegexParser {
     for (int next = peekToken(); next != END && next != '|' && next != ')'; next = peekToken()) {
       int previousAtomCount = atomCount;
       addAtoms(1);
-      RegexNode item = parseAssertion();
-      if (item == null) {
+      Anchor anchor = parseAnchor();
+      if (anchor == null) {
         RegexNode atom = parseAtom(depth);
-        item = parseQuantifier(atom, atomCount - previousAtomCount);
+        items.add(parseQuantifier(atom, atomCount - previousAtomCount));
+      } else {
+        items.add(new Assertion(anchor, characterType));
       }
-      items.add(item);
     }
     // PostgreSQL drops the preference of {1,1} on a fixed-length capture that ends a branch.
     if (!items.isEmpty()
@@ -149,14 +154,14 @@ final class RegexParser {
     return new Sequence(items);
   }
 
-  private @Nullable Assertion parseAssertion() {
+  private @Nullable Anchor parseAnchor() {
     if (scanner.skipPrefix("^")) {
-      return anchorsAtLines ? Assertion.LINE_START : Assertion.TEXT_START;
+      return anchorsAtLines ? Anchor.LINE_START : Anchor.TEXT_START;
     }
     if (scanner.skipPrefix("$")) {
-      return anchorsAtLines ? Assertion.LINE_END : Assertion.TEXT_END;
+      return anchorsAtLines ? Anchor.LINE_END : Anchor.TEXT_END;
     }
-    for (Map.Entry<String, Assertion> entry : ASSERTIONS.entrySet()) {
+    for (Map.Entry<String, Anchor> entry : ASSERTIONS.entrySet()) {
       if (scanner.skipPrefix(entry.getKey())) {
         return entry.getValue();
       }
@@ -175,13 +180,13 @@ final class RegexParser {
       return createComplement(_ -> false);
     }
     if (scanner.skipPrefix("[^")) {
-      return createComplement(applyCaseOption(scanner.readBracketMembers()));
+      return createComplement(scanner.readBracketMembers(getClasses()));
     }
     IntPredicate members =
-        scanner.skipPrefix("[") ? scanner.readBracketMembers() : scanner.readClassEscape();
-    return members == null
-        ? createLiteral(scanner.readLiteral())
-        : new CharacterSet(applyCaseOption(members));
+        scanner.skipPrefix("[")
+            ? scanner.readBracketMembers(getClasses())
+            : scanner.readClassEscape(getClasses());
+    return members == null ? createLiteral(scanner.readLiteral()) : new CharacterSet(members);
   }
 
   private RegexNode parseGroup(int depth) {
@@ -227,7 +232,7 @@ final class RegexParser {
 
   private int parseCount() {
     int count = 0;
-    while (CharacterClasses.isDigit(peekToken())) {
+    while (CharacterType.isDigit(peekToken())) {
       count = Math.min(count * 10 + scanner.readCharacter() - '0', MAX_ATOM_COUNT + 1);
     }
     return count;
@@ -237,7 +242,7 @@ final class RegexParser {
   private boolean isAtQuantifier() {
     int next = peekToken();
     return next == '{'
-        ? CharacterClasses.isDigit(scanner.peekCharacter(findTokenDistance(1)))
+        ? CharacterType.isDigit(scanner.peekCharacter(findTokenDistance(1)))
         : next == '*' || next == '+' || next == '?';
   }
 
@@ -259,7 +264,7 @@ final class RegexParser {
     for (boolean inComment = false; ignoresWhitespace; distance++) {
       int code = scanner.peekCharacter(distance);
       inComment = code == '#' || (inComment && code != '\n' && code != END);
-      if (!inComment && !CharacterClasses.isSpace(code)) {
+      if (!inComment && !characterType.isSpace(code)) {
         break;
       }
     }
@@ -267,7 +272,7 @@ final class RegexParser {
   }
 
   private RegexNode createLiteral(int expected) {
-    return new CharacterSet(applyCaseOption(code -> code == expected));
+    return new CharacterSet(getClasses().getLiteral(expected));
   }
 
   private RegexNode createComplement(IntPredicate members) {
@@ -275,8 +280,8 @@ final class RegexParser {
         (excludesNewline ? members.or(code -> code == '\n') : members).negate());
   }
 
-  private IntPredicate applyCaseOption(IntPredicate members) {
-    return ignoresCase ? CharacterClasses.ignoreCase(members) : members;
+  private CharacterClasses getClasses() {
+    return new CharacterClasses(characterType, ignoresCase);
   }
 
   private void addAtoms(int count) {

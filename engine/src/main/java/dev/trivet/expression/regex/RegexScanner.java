@@ -2,8 +2,11 @@ package dev.trivet.expression.regex;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.io.cpu.TimeSlice;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +17,6 @@ final class RegexScanner {
   private static final String INVALID_ESCAPE = "invalid escape \\ sequence";
   private static final String UNBALANCED_BRACKETS = "brackets [] not balanced";
   private static final String INVALID_RANGE = "invalid character range";
-
-  /** A character class contains either all code points from this one upward, or none. */
-  private static final int CLASS_LIMIT = 0x100;
 
   private final String pattern;
   private int offset;
@@ -80,7 +80,7 @@ final class RegexScanner {
           case 'U' -> readCodePoint(16, 8, 8);
           case 'x' -> readCodePoint(16, 1, 255);
           case '0' -> readCodePoint(8, 0, 2);
-          default -> CharacterClasses.isAlphanumeric(escaped) ? END : escaped;
+          default -> CharacterType.ASCII.isAlphanumeric(escaped) ? END : escaped;
         };
     if (code == END) {
       throw createSyntaxError(INVALID_ESCAPE);
@@ -89,68 +89,78 @@ final class RegexScanner {
   }
 
   /** Reads an escape such as {@code \d}, or returns null if none follows. */
-  @Nullable IntPredicate readClassEscape() {
+  @Nullable IntPredicate readClassEscape(CharacterClasses classes) {
     int index = peekCharacter(0) == '\\' ? "dswDSW".indexOf(peekCharacter(1)) : -1;
     if (index < 0) {
       return null;
     }
     offset += 2;
-    IntPredicate members =
-        CharacterClasses.getByName(new String[] {"digit", "space", "word"}[index % 3]);
+    IntPredicate members = classes.getByName(new String[] {"digit", "space", "word"}[index % 3]);
     return index < 3 ? members : members.negate();
   }
 
   /** Reads the members of a bracket expression, and its closing bracket. */
-  IntPredicate readBracketMembers() {
+  IntPredicate readBracketMembers(CharacterClasses classes) {
     BitSet members = new BitSet();
-    boolean includesUpperRange = false;
+    BitSet ranges = new BitSet();
+    // Keyed by their text, so that the pattern's length does not bound the work for a character.
+    Map<String, IntPredicate> namedClasses = new HashMap<>();
     int firstOffset = offset;
     while (offset == firstOffset || !skipPrefix("]")) {
       if (offset > firstOffset && isAtRangeOperator()) {
         throw createSyntaxError(INVALID_RANGE);
       }
-      IntPredicate characterClass = skipPrefix("[:") ? readNamedClass() : readClassEscape();
-      if (characterClass != null) {
-        IntStream.range(0, CLASS_LIMIT).filter(characterClass).forEach(members::set);
-        includesUpperRange |= characterClass.test(CLASS_LIMIT);
+      TimeSlice.checkpoint();
+      int itemOffset = offset;
+      IntPredicate namedClass =
+          skipPrefix("[:") ? readNamedClass(classes) : readClassEscape(classes);
+      if (namedClass != null) {
+        namedClasses.put(pattern.substring(itemOffset, offset), namedClass);
         continue;
       }
-      int first = readRangeEndpoint();
-      int last = isAtRangeOperator() && skipPrefix("-") ? readRangeEndpoint() : first;
-      if (last < first) {
-        throw createSyntaxError(INVALID_RANGE);
+      int first = readRangeEndpoint(classes);
+      if (isAtRangeOperator() && skipPrefix("-")) {
+        int last = readRangeEndpoint(classes);
+        if (last < first) {
+          throw createSyntaxError(INVALID_RANGE);
+        }
+        ranges.set(first, last + 1);
+      } else {
+        classes.addLiteral(first, members);
       }
-      TimeSlice.checkpoint();
-      members.set(first, last + 1);
     }
-    return includesUpperRange ? code -> code >= CLASS_LIMIT || members.get(code) : members::get;
+    classes.addRanges(ranges, members);
+
+    IntPredicate anyClass = namedClasses.values().stream().reduce(_ -> false, IntPredicate::or);
+    IntStream.range(0, 0x80).filter(anyClass).forEach(members::set);
+    return code -> members.get(code) || (code >= 0x80 && anyClass.test(code));
   }
 
   private boolean isAtRangeOperator() {
     return peekCharacter(0) == '-' && peekCharacter(1) != ']';
   }
 
-  private int readRangeEndpoint() {
+  private int readRangeEndpoint(CharacterClasses classes) {
     if (peekCharacter(0) == END) {
       throw createSyntaxError(UNBALANCED_BRACKETS);
     }
     if (skipPrefix("[.") || skipPrefix("[=")) {
       throw createUnsupported("a collating element or equivalence class");
     }
-    if (skipPrefix("[:") || readClassEscape() != null) {
+    if (skipPrefix("[:") || readClassEscape(classes) != null) {
       throw createSyntaxError(INVALID_RANGE);
     }
     return readLiteral();
   }
 
-  private IntPredicate readNamedClass() {
+  private IntPredicate readNamedClass(CharacterClasses classes) {
     int end = pattern.indexOf(":]", offset);
     if (end < 0) {
       throw createSyntaxError(UNBALANCED_BRACKETS);
     }
     String name = pattern.substring(offset, end);
     offset = end + 2;
-    return CharacterClasses.getByName(name);
+    return classes.getByName(name);
   }
 
   private int readCodePoint(int radix, int minDigitCount, int maxDigitCount) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.expression.value.Strings;
+import dev.trivet.expression.value.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,18 +15,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A LIKE pattern, matched on UTF-8 bytes in at most text length times pattern length steps. */
 public final class LikePattern {
-  private static final int ANY_CHARACTER = 256;
-  private static final int ANY_SEQUENCE = 257;
+  private static final int ANY_CHARACTER = -1;
+  private static final int ANY_SEQUENCE = -2;
+  private static final int END_OF_PATTERN = -3;
 
-  /** Unsigned byte values and wildcards. */
+  /** Code points and wildcards. */
   private final int[] tokens;
 
-  private final boolean ignoresCase;
+  private final @Nullable CharacterType caseFolding;
   private final boolean endsWithEscape;
   private final @Nullable LiteralSequence literals;
 
-  public LikePattern(String pattern, String escape, boolean ignoresCase) {
-    this.ignoresCase = ignoresCase;
+  /** With a {@code caseFolding}, the pattern and the text are compared in its lower case. */
+  public LikePattern(String pattern, String escape, @Nullable CharacterType caseFolding) {
+    this.caseFolding = caseFolding;
     int escapeCharacter = parseEscape(escape);
     IntStream.Builder builder = IntStream.builder();
     boolean escaped = false;
@@ -36,9 +40,7 @@ public final class LikePattern {
       if (!escaped && (character == '%' || character == '_')) {
         builder.add(character == '%' ? ANY_SEQUENCE : ANY_CHARACTER);
       } else {
-        for (byte unit : Character.toString(character).getBytes(UTF_8)) {
-          builder.add(foldCase(unit));
-        }
+        builder.add(foldCase(character));
       }
       escaped = false;
     }
@@ -55,7 +57,7 @@ public final class LikePattern {
       builder.add(ANY_SEQUENCE);
     }
     tokens = builder.build().toArray();
-    literals = ignoresCase ? null : findLiterals(tokens);
+    literals = caseFolding != null ? null : findLiterals(tokens);
   }
 
   /** Returns null if {@code tokens} has the wildcard for one character. */
@@ -66,7 +68,7 @@ public final class LikePattern {
       if (token == ANY_CHARACTER) {
         return null;
       } else if (token != ANY_SEQUENCE) {
-        literal.write(token);
+        literal.writeBytes(Character.toString(token).getBytes(UTF_8));
       } else if (literals.isEmpty() || literal.size() > 0) {
         literals.add(literal.toByteArray());
         literal.reset();
@@ -103,7 +105,7 @@ public final class LikePattern {
     int retryIndex = -1;
     int retryOffset = start;
     while (offset < end || index < tokens.length) {
-      int token = index < tokens.length ? tokens[index] : -1;
+      int token = index < tokens.length ? tokens[index] : END_OF_PATTERN;
       if (token == ANY_SEQUENCE) {
         if (++index == tokens.length) {
           return true;
@@ -112,8 +114,8 @@ public final class LikePattern {
         retryOffset = offset;
       } else if (offset == end) {
         return false;
-      } else if (token == ANY_CHARACTER || token == foldCase(data[offset])) {
-        offset = token == ANY_CHARACTER ? Strings.skipCharacters(data, offset, end, 1) : offset + 1;
+      } else if (token == ANY_CHARACTER || token == foldCase(Utf8.readCharacter(data, offset))) {
+        offset = data[offset] >= 0 ? offset + 1 : Strings.skipCharacters(data, offset, end, 1);
         index++;
       } else if (retryIndex < 0) {
         return false;
@@ -129,19 +131,25 @@ public final class LikePattern {
 
   /** Returns the next character's offset after {@code offset} at which {@code token} may match. */
   private int findCandidate(byte[] data, int offset, int end, int token) {
+    int candidate = data[offset] >= 0 ? offset + 1 : Strings.skipCharacters(data, offset, end, 1);
     if (token == ANY_CHARACTER) {
-      return Strings.skipCharacters(data, offset, end, 1);
+      return candidate;
     }
-    int candidate = offset + 1;
-    while (candidate < end && foldCase(data[candidate]) != token) {
+    // Setting this bit maps an upper-case ASCII letter, and no other byte, to the lower-case one.
+    int caseBit = caseFolding != null && token >= 'a' && token <= 'z' ? 'a' - 'A' : 0;
+    while (candidate < end && data[candidate] >= 0 && (data[candidate] | caseBit) != token) {
       candidate++;
     }
     return candidate;
   }
 
-  private int foldCase(byte unit) {
-    return ignoresCase && unit >= 'A' && unit <= 'Z'
-        ? unit + ('a' - 'A')
-        : Byte.toUnsignedInt(unit);
+  private int foldCase(int codePoint) {
+    if (caseFolding == null) {
+      return codePoint;
+    }
+    if (codePoint < 0x80) {
+      return codePoint >= 'A' && codePoint <= 'Z' ? codePoint + ('a' - 'A') : codePoint;
+    }
+    return caseFolding.changeCase(codePoint, false);
   }
 }

@@ -5,6 +5,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.value.Strings;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Locale;
 
 /** Formats one number for {@code to_char}. */
 public final class NumberTemplatePrinter {
@@ -87,8 +88,8 @@ public final class NumberTemplatePrinter {
   public static String getOrdinalSuffix(String digits, boolean isUpperCase) {
     char last =
         digits.startsWith("1", digits.length() - 2) ? '0' : digits.charAt(digits.length() - 1);
-    return Strings.changeCase(
-        last == '1' ? "st" : last == '2' ? "nd" : last == '3' ? "rd" : "th", isUpperCase);
+    String suffix = last == '1' ? "st" : last == '2' ? "nd" : last == '3' ? "rd" : "th";
+    return isUpperCase ? suffix.toUpperCase(Locale.ROOT) : suffix;
   }
 
   private static String formatMagnitude(double value, int scale) {

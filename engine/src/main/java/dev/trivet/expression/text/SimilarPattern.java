@@ -3,6 +3,7 @@ package dev.trivet.expression.text;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.regex.RegexMatcher;
+import dev.trivet.expression.value.CharacterType;
 import java.util.Iterator;
 import java.util.List;
 
@@ -19,7 +20,7 @@ public final class SimilarPattern {
 
   private SimilarPattern() {}
 
-  public static RegexMatcher compile(String pattern, String escape) {
+  public static RegexMatcher compile(String pattern, String escape, CharacterType characterType) {
     int escapeCharacter = LikePattern.parseEscape(escape);
     SimilarPattern translator = new SimilarPattern();
     boolean escaped = false;
@@ -31,7 +32,7 @@ public final class SimilarPattern {
       }
       escaped = !escaped && codePoint == escapeCharacter;
     }
-    return new RegexMatcher(translator.expression + ")$", "");
+    return new RegexMatcher(translator.expression + ")$", "", characterType);
   }
 
   private void appendEscaped(int codePoint) {

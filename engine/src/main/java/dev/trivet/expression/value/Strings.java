@@ -172,45 +172,6 @@ public final class Strings {
     }
   }
 
-  /** Changes the case of ASCII letters only, as the C collation does. */
-  public static char changeCase(char character, boolean upper) {
-    if (character >= 0x80) {
-      return character;
-    }
-    return upper ? Character.toUpperCase(character) : Character.toLowerCase(character);
-  }
-
-  public static String changeCase(String text, boolean upper) {
-    return new String(changeCase(text.getBytes(UTF_8), upper), UTF_8);
-  }
-
-  /** Changes the case of UTF-8 {@code text} in place, and returns it. */
-  public static byte[] changeCase(byte[] text, boolean upper) {
-    changeCase(text, text.length, upper);
-    return text;
-  }
-
-  /** Changes the case of the first {@code length} bytes of UTF-8 {@code text} in place. */
-  public static void changeCase(byte[] text, int length, boolean upper) {
-    long ones = 0x0101_0101_0101_0101L;
-    int first = upper ? 'a' : 'A';
-    int last = upper ? 'z' : 'Z';
-    int offset = 0;
-    for (; offset <= length - Long.BYTES; offset += Long.BYTES) {
-      long word = ByteRanges.readWord(text, offset);
-      long ascii = word & (0x7F * ones);
-      // The high bit of each byte that is a letter of the other case.
-      long letters =
-          (ascii + (0x80 - first) * ones) & ~(ascii + (0x7F - last) * ones) & ~word & (ones << 7);
-      ByteRanges.writeWord(text, offset, word ^ (letters >>> 2));
-    }
-    for (; offset < length; offset++) {
-      if (text[offset] >= first && text[offset] <= last) {
-        text[offset] = (byte) (text[offset] ^ ('a' - 'A'));
-      }
-    }
-  }
-
   /** Formats a value with at least {@code width} digits. */
   public static String padWithZeros(long value, int width) {
     String digits = Long.toString(Math.abs(value));

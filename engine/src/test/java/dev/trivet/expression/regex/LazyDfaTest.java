@@ -2,6 +2,7 @@ package dev.trivet.expression.regex;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.expression.value.CharacterType;
 import java.nio.charset.StandardCharsets;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -21,7 +22,7 @@ class LazyDfaTest {
     for (int trial = 0; trial < 1000; trial++) {
       String pattern = joinRandomItems(ATOMS, 5, random);
       String flags = FLAGS[trial % FLAGS.length];
-      RegexMatcher matcher = new RegexMatcher(pattern, flags);
+      RegexMatcher matcher = new RegexMatcher(pattern, flags, CharacterType.UNICODE);
       for (int index = 0; index < 100; index++) {
         String text = joinRandomItems(CHARACTERS, 16, random) + (index % 20 == 19 ? "é" : "");
         byte[] data = ("b" + text + "a").getBytes(StandardCharsets.UTF_8);

@@ -31,7 +31,7 @@ public final class PlanFingerprint {
    * Increase it after a fix of a wrong answer or a change of a state's meaning. Each materialized
    * view then computes its rows and states again at its next refresh.
    */
-  private static final int STATE_VERSION = 1;
+  private static final int STATE_VERSION = 2;
 
   /** Each use of a constant is hashed, so the time would grow with the product of both sizes. */
   private static final long MAX_PLAN_BYTES = 256 << 20;

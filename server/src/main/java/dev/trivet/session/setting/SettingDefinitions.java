@@ -150,7 +150,7 @@ public final class SettingDefinitions {
         defineConstant("max_connections", Integer.toString(SessionManager.MAX_SESSION_COUNT)),
         defineConstant("default_table_access_method", "heap"),
         defineConstant("lc_collate", "C"),
-        defineConstant("lc_ctype", "C"),
+        defineConstant("lc_ctype", "C.UTF-8"),
         // SQL_ASCII asks for no conversion, so it gets UTF-8 bytes too.
         defineFixed("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii").withReporting(),
         defineFixed("DateStyle", "ISO, MDY", "iso|mdy|iso, *mdy").withReporting(),

@@ -112,6 +112,11 @@ public sealed interface SqlExpression {
       int position)
       implements SqlExpression {
 
+    public FunctionCall withName(String newName) {
+      return new FunctionCall(
+          newName, arguments, star, distinct, order, withinGroup, filter, window, position);
+    }
+
     public static FunctionCall of(String name, List<SqlExpression> arguments, int position) {
       return new FunctionCall(
           name, arguments, false, false, List.of(), false, null, null, position);

@@ -37,7 +37,7 @@ final class CatalogArrays {
   private static final String DELIMITED = "(',' || btrim($1, '{}') || ',')";
   private static final String QUOTED_ELEMENT =
       """
-      CASE WHEN $1 IS NULL THEN 'NULL' WHEN $1 ~ '^[^\\s"{},\\\\]+$' AND lower($1) <> 'null' THEN $1
+      CASE WHEN $1 IS NULL THEN 'NULL' WHEN $1 COLLATE "C" ~ '^[^\\s"{},\\\\]+$' AND lower($1) <> 'null' THEN $1
       ELSE '"' || replace(replace($1, '\\', '\\\\'), '"', '\\"') || '"' END""";
   private static final Map<String, String> FUNCTION_BODIES =
       Map.of(

@@ -2,6 +2,7 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.datetime.IntervalQualifier;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
@@ -52,7 +53,8 @@ final class OutputNames {
       case SqlExpression.ColumnName column -> Optional.of(column.name());
       case SqlExpression.FunctionCall call when call.name().equals(IntervalQualifier.FUNCTION) ->
           call.arguments().stream().findFirst().flatMap(OutputNames::findName);
-      case SqlExpression.FunctionCall call -> Optional.of(call.name());
+      case SqlExpression.FunctionCall call ->
+          Optional.of(CharacterType.getBaseFunction(call.name()));
       case SqlExpression.TypeCast cast -> findName(cast.operand());
       case SqlExpression.CaseWhen choice ->
           Optional.ofNullable(choice.otherwise()).flatMap(OutputNames::findName);

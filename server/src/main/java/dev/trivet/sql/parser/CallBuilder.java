@@ -5,6 +5,7 @@ import static dev.trivet.sql.parser.Tokens.getPosition;
 
 import dev.trivet.columnar.SqlState;
 import dev.trivet.expression.function.FunctionRegistry;
+import dev.trivet.expression.value.CharacterType;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
@@ -120,6 +121,7 @@ final class CallBuilder {
     String name = call.schema == null ? getName(call.functionName()) : getName(call.label());
     boolean isInternal =
         FunctionRegistry.INTERNAL_NAMES.contains(name)
+            || !CharacterType.getBaseFunction(name).equals(name)
             || SYNTAX_FUNCTIONS.contains(name)
             || OPERATOR_NAME.matcher(name).matches();
     return FUNCTION_SCHEMAS.contains(schema) && !isInternal ? name : schema + "." + name;

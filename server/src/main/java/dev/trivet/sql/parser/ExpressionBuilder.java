@@ -66,6 +66,7 @@ import org.jspecify.annotations.Nullable;
 /** Converts scalar expressions. */
 final class ExpressionBuilder {
   private final QueryBuilder queries;
+  private final Collations collations = new Collations();
   private int depth;
 
   ExpressionBuilder(QueryBuilder queries) {
@@ -94,7 +95,7 @@ final class ExpressionBuilder {
     SqlExpression expression =
         context instanceof ValueContext value ? buildValue(value) : buildCondition(context);
     depth--;
-    return expression;
+    return collations.inheritCollation(expression);
   }
 
   private SqlExpression buildCondition(ParserRuleContext context) {
@@ -182,7 +183,9 @@ final class ExpressionBuilder {
     List<SqlExpression> operands = new ArrayList<>(List.of(operand));
     operands.addAll(buildAll(like.value()));
     String function = kind.equals("similar") ? "similar_to" : kind;
-    return negateIf(like.not != null, new Operation(function, operands, getPosition(like)));
+    return negateIf(
+        like.not != null,
+        collations.inheritCollation(new Operation(function, operands, getPosition(like))));
   }
 
   private SqlExpression buildQuantified(
@@ -203,10 +206,8 @@ final class ExpressionBuilder {
           TypeBuilder.buildCast(build(cast.value()), cast.typeName(), position);
       case SignedContext signed ->
           applySign(signed.sign.getText(), build(signed.value()), position);
-      case CollatedContext collated -> {
-        TypeBuilder.checkCollation(collated.collation());
-        yield build(collated.value());
-      }
+      case CollatedContext collated ->
+          collations.setCollation(build(collated.value()), collated.collation());
       case AtTimeZoneContext zoned ->
           FunctionCall.of("timezone", buildAll(zoned.value().reversed()), position);
       case ArithmeticContext arithmetic ->

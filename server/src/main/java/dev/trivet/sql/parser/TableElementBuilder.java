@@ -106,7 +106,7 @@ final class TableElementBuilder {
   }
 
   private static Alteration buildSetType(SetTypeContext set) {
-    Optional.ofNullable(set.collation()).ifPresent(TypeBuilder::checkCollation);
+    Optional.ofNullable(set.collation()).ifPresent(Collations::parseCollation);
     if (set.expression() != null) {
       refuseNode(set.expression(), QueryContext.class, "subquery in transform expression");
     }
@@ -117,7 +117,7 @@ final class TableElementBuilder {
   }
 
   private static Statement.ColumnDefinition buildColumn(ColumnDefinitionContext column) {
-    column.collation().forEach(TypeBuilder::checkCollation);
+    column.collation().forEach(Collations::parseCollation);
     String name = getName(column.identifier(0));
     Boolean notNull = null;
     String defaultSql = null;

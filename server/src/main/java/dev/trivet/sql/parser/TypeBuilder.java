@@ -14,7 +14,6 @@ import dev.trivet.sql.ast.SqlExpression.TypeCast;
 import dev.trivet.sql.ast.TypeName;
 import dev.trivet.sql.parser.PostgresParser.BaseTypeContext;
 import dev.trivet.sql.parser.PostgresParser.CharacterTypeContext;
-import dev.trivet.sql.parser.PostgresParser.CollationContext;
 import dev.trivet.sql.parser.PostgresParser.DoubleTypeContext;
 import dev.trivet.sql.parser.PostgresParser.IntervalLiteralContext;
 import dev.trivet.sql.parser.PostgresParser.IntervalQualifierContext;
@@ -26,7 +25,6 @@ import dev.trivet.sql.parser.PostgresParser.TypeNameContext;
 import dev.trivet.sql.parser.PostgresParser.TypedLiteralContext;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +40,6 @@ final class TypeBuilder {
           "dec", "numeric",
           "decimal", "numeric",
           "boolean", "bool");
-  private static final Set<String> BYTE_ORDER_COLLATIONS =
-      Set.of("C", "POSIX", "default", "ucs_basic");
 
   private TypeBuilder() {}
 
@@ -80,13 +76,6 @@ final class TypeBuilder {
         new Literal(LiteralKind.STRING, StringLiterals.decode(literal.string()), position),
         literal.intervalQualifier() == null ? null : buildQualifier(literal.intervalQualifier()),
         position);
-  }
-
-  static void checkCollation(CollationContext collation) {
-    String name = getName(collation.name);
-    if (!BYTE_ORDER_COLLATIONS.contains(name)) {
-      throw SqlException.unsupported("collation \"" + name + "\"", getPosition(collation));
-    }
   }
 
   /** A qualifier determines the units of a string literal, but only truncates any other operand. */
