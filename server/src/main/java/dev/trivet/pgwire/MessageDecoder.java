@@ -9,6 +9,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import java.util.List;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +25,14 @@ final class MessageDecoder extends ByteToMessageDecoder {
   private static final int SSL_REQUEST = 80877103;
   private static final int GSS_REQUEST = 80877104;
 
+  /** The first byte of a TLS handshake. No startup message is long enough to begin with it. */
+  private static final byte TLS_HANDSHAKE_RECORD = 0x16;
+
+  private static final String ALPN_PROTOCOL = "postgresql";
+
   private enum State {
+    /** Nothing has been read. The client may begin with TLS, as with sslnegotiation=direct. */
+    CONNECTED,
     /** The next message has no type byte: a startup, cancel or encryption request. */
     STARTUP,
     TYPED_MESSAGES,
@@ -34,7 +42,8 @@ final class MessageDecoder extends ByteToMessageDecoder {
 
   private final MessageQueue queue;
   private final @Nullable SslContext sslContext;
-  private State state = State.STARTUP;
+  private State state = State.CONNECTED;
+  private @Nullable SslHandler directTlsHandler;
   private int encryptionRequestCount;
   private @Nullable LargeMessage largeMessage;
 
@@ -55,6 +64,7 @@ final class MessageDecoder extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     try {
       switch (state) {
+        case CONNECTED -> decodeFirstByte(context, input);
         case STARTUP -> decodeStartup(context, input);
         case TYPED_MESSAGES -> decodeTyped(input);
         case DISCARDING -> input.skipBytes(input.readableBytes());
@@ -110,7 +120,45 @@ final class MessageDecoder extends ByteToMessageDecoder {
     queue.add(message, sizeBytes);
   }
 
+  private void decodeFirstByte(ChannelHandlerContext context, ByteBuf input) {
+    state = State.STARTUP;
+    if (input.getByte(input.readerIndex()) != TLS_HANDSHAKE_RECORD) {
+      decodeStartup(context, input);
+    } else if (sslContext == null) {
+      closeWithoutReply(context, input, "it began with TLS, and this server has no certificate");
+    } else {
+      directTlsHandler = startTls(context, sslContext);
+      // The handler passes nothing on before the client has answered the server's first reply.
+      context.pipeline().fireChannelRead(input.readBytes(input.readableBytes()));
+    }
+  }
+
+  private static SslHandler startTls(ChannelHandlerContext context, SslContext offered) {
+    SslHandler handler = offered.newHandler(context.alloc());
+    SSLParameters parameters = handler.engine().getSSLParameters();
+    parameters.setApplicationProtocols(new String[] {ALPN_PROTOCOL});
+    handler.engine().setSSLParameters(parameters);
+    context.pipeline().addFirst(handler);
+    return handler;
+  }
+
+  /** Such a client could not read an error message. */
+  @SuppressWarnings("FutureReturnValueIgnored") // channelInactive reports the close.
+  private void closeWithoutReply(ChannelHandlerContext context, ByteBuf input, String reason) {
+    LOG.info("Closing the connection from {}: {}", context.channel().remoteAddress(), reason);
+    state = State.DISCARDING;
+    input.skipBytes(input.readableBytes());
+    context.close();
+  }
+
   private void decodeStartup(ChannelHandlerContext context, ByteBuf input) {
+    // Otherwise a client of another protocol could be redirected to this port.
+    if (directTlsHandler != null
+        && !ALPN_PROTOCOL.equals(directTlsHandler.engine().getApplicationProtocol())) {
+      closeWithoutReply(
+          context, input, "it began with TLS, without the ALPN protocol " + ALPN_PROTOCOL);
+      return;
+    }
     ByteBuf body = readFrame(input, 0);
     if (body == null) {
       return;
@@ -118,7 +166,8 @@ final class MessageDecoder extends ByteToMessageDecoder {
     MessageParser parser = new MessageParser(body);
     int code = parser.readInt();
     if (code == SSL_REQUEST || code == GSS_REQUEST) {
-      negotiateEncryption(context, code == SSL_REQUEST ? sslContext : null, input);
+      negotiateEncryption(
+          context, code == SSL_REQUEST && directTlsHandler == null ? sslContext : null, input);
     } else if (code == CANCEL_REQUEST) {
       state = State.DISCARDING;
       queue.add(new FrontendMessage.CancelRequest(parser.readInt(), parser.readInt()), 0);
@@ -138,13 +187,15 @@ final class MessageDecoder extends ByteToMessageDecoder {
   private void negotiateEncryption(
       ChannelHandlerContext context, @Nullable SslContext offered, ByteBuf input) {
     // Plaintext that follows the request would otherwise count as sent inside the TLS session.
-    if (input.isReadable() || isEncrypted(context) || ++encryptionRequestCount > 2) {
+    if (input.isReadable()
+        || (isEncrypted(context) && directTlsHandler == null)
+        || ++encryptionRequestCount > 2) {
       throw new TrivetException(
           SqlState.PROTOCOL_VIOLATION, "unexpected data at an encryption request");
     }
     context.writeAndFlush(context.alloc().buffer(1).writeByte(offered == null ? 'N' : 'S'));
     if (offered != null) {
-      context.pipeline().addFirst(offered.newHandler(context.alloc()));
+      SslHandler _ = startTls(context, offered);
     }
   }
 

@@ -2,6 +2,9 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ParquetFileReader;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Futures;
 import dev.trivet.io.external.StoreLocation;
@@ -267,7 +270,7 @@ class ExportTest extends ExportFixture {
   }
 
   @Test
-  void duckDbFindsNanRowsByAFilter() throws SQLException {
+  void duckDbFindsNanRowsByAFilter() throws SQLException, IOException {
     startCluster(InProcessOptions.ofWorkers(1));
     StoreLocation location = locateDirectory("out");
     executeSql(
@@ -284,8 +287,25 @@ class ExportTest extends ExportFixture {
               selectInDuckDb("SELECT id FROM '%s/*.parquet' WHERE %s".formatted(location, filter)))
           .containsExactly("500");
     }
+    assertThat(sumNanCounts(location, 1)).isOne();
+    assertThat(sumNanCounts(location, 2)).isOne();
     runCommand(0, "load", "t", location);
     getClient().assertRows("SELECT count(*) FROM t WHERE d = 'NaN'", "2");
+  }
+
+  private static long sumNanCounts(StoreLocation location, int columnIndex) throws IOException {
+    long nanCount = 0;
+    for (File file : listFiles(location)) {
+      if (file.getName().startsWith("part-")) {
+        try (ParquetFileReader reader = ParquetFileReader.open(InputFile.of(file.toPath()))) {
+          for (RowGroup group : reader.getFileMetaData().rowGroups()) {
+            Long count = group.columns().get(columnIndex).metaData().statistics().nanCount();
+            nanCount += assertThat(count).as("nan_count").isNotNull().actual();
+          }
+        }
+      }
+    }
+    return nanCount;
   }
 
   @Test

@@ -11,7 +11,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +44,16 @@ public final class FakeS3Server implements AutoCloseable {
 
     public boolean isCompletion() {
       return hasMethod("POST") && query.containsKey("uploadId");
+    }
+
+    boolean hasValidChecksum() {
+      try {
+        return Base64.getEncoder()
+            .encodeToString(MessageDigest.getInstance("MD5").digest(body))
+            .equals(exchange.getRequestHeaders().getFirst("Content-MD5"));
+      } catch (NoSuchAlgorithmException e) {
+        throw new AssertionError(e);
+      }
     }
 
     public boolean sendError(int status, String code) throws IOException {
@@ -148,7 +161,10 @@ public final class FakeS3Server implements AutoCloseable {
       if (interceptor.interceptRequest(request)) {
         return;
       }
-      if (key.isEmpty()) {
+      if (request.hasMethod("PUT") && !request.hasValidChecksum()) {
+        // As a bucket with Object Lock does.
+        request.sendError(400, "InvalidRequest");
+      } else if (key.isEmpty()) {
         String listing = query.containsKey("uploads") ? formatUploads(query) : formatListing(query);
         request.sendResponse(200, listing.getBytes(UTF_8));
       } else if (query.containsKey("uploads") || query.containsKey("uploadId")) {

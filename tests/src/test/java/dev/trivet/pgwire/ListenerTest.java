@@ -1,6 +1,7 @@
 package dev.trivet.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.trivet.catalog.User;
 import dev.trivet.cluster.InProcessCluster;
@@ -30,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -95,6 +98,48 @@ class ListenerTest {
                       HttpRequest.newBuilder(health).build(), HttpResponse.BodyHandlers.ofString())
                   .body())
           .isEqualTo("alive\n");
+    }
+  }
+
+  @Test
+  void directTlsNeedsTheApplicationProtocol(@TempDir Path directory) throws Exception {
+    KeyStore store = createKeyStore(directory.resolve("store.p12"));
+    X509Certificate certificate = (X509Certificate) store.getCertificate("mykey");
+    PrivateKey key = (PrivateKey) store.getKey("mykey", "password".toCharArray());
+    JdkSslContext clientContext =
+        (JdkSslContext) SslContextBuilder.forClient().trustManager(certificate).build();
+    String options = "&sslmode=require&sslNegotiation=direct";
+    try (PgServer server =
+            new PgServer(
+                ANY_PORT, sessions, SslContextBuilder.forServer(key, certificate).build());
+        PgServer plainServer = new PgServer(ANY_PORT, sessions, null);
+        SqlClient direct = connectTo(server, options)) {
+      direct.assertRows("SELECT count(*) FROM generate_series(1, 3)", "3");
+      assertThat(requestTlsInsideTls(server, clientContext, "h2", "postgresql")).isEqualTo('N');
+      assertThat(requestTlsInsideTls(server, clientContext)).isEqualTo(-1);
+      assertThatThrownBy(() -> requestTlsInsideTls(server, clientContext, "h2"))
+          .hasMessageContaining("no_application_protocol");
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), plainServer.getPort())) {
+        socket.getOutputStream().write(new byte[] {0x16, 3, 1, 0});
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
+  }
+
+  /** Returns the first byte of the reply to an SSLRequest after a direct handshake. */
+  private static int requestTlsInsideTls(
+      PgServer server, JdkSslContext context, String... protocols) throws IOException {
+    try (SSLSocket socket =
+        (SSLSocket)
+            context
+                .context()
+                .getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), server.getPort())) {
+      SSLParameters parameters = socket.getSSLParameters();
+      parameters.setApplicationProtocols(protocols);
+      socket.setSSLParameters(parameters);
+      socket.getOutputStream().write(WireClient.encodeFields(8, SSL_REQUEST_CODE));
+      return socket.getInputStream().read();
     }
   }
 

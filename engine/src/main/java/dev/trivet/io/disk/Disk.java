@@ -46,7 +46,6 @@ import org.slf4j.LoggerFactory;
 public final class Disk {
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
   private static final int SYNC_THREAD_COUNT = 2;
-  private static final String NO_SPACE_MESSAGE = "No space left on device";
 
   /** Freeing the blocks of a larger file would stall a virtual thread's carrier. */
   private static final long MIN_SLOW_DELETION_BYTES = 16 << 20;
@@ -466,7 +465,8 @@ public final class Disk {
   }
 
   private TrivetException createInjectedSpaceError(String name) {
-    return translateError("write", name, new IOException(NO_SPACE_MESSAGE + " (injected)"));
+    return translateError(
+        "write", name, new IOException(SpaceErrors.NO_SPACE_MESSAGE + " (injected)"));
   }
 
   public Clock getClock() {
@@ -521,7 +521,7 @@ public final class Disk {
     SqlState state =
         error instanceof NoSuchFileException
             ? SqlState.UNDEFINED_FILE
-            : error.toString().contains(NO_SPACE_MESSAGE) ? SqlState.DISK_FULL : SqlState.IO_ERROR;
+            : SpaceErrors.isDiskFull(error) ? SqlState.DISK_FULL : SqlState.IO_ERROR;
     return new TrivetException(
         state, "could not " + verb + " " + resolve(name) + ": " + error, error);
   }

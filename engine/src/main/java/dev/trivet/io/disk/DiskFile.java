@@ -10,18 +10,19 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Wait;
 import dev.trivet.io.WorkMeter;
-import io.netty.util.concurrent.ImmediateEventExecutor;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.channels.AsynchronousFileChannel;
+import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +44,15 @@ public final class DiskFile implements AutoCloseable {
   /** The largest logical block of a Linux device. A misaligned read would look like damage. */
   private static final int MAX_BLOCK_BYTES = 64 << 10;
 
+  private record OpenChannel(FileChannel channel, long size) {}
+
   private final Disk disk;
   private final String name;
   private final boolean isUncached;
-  private final AsynchronousFileChannel channel;
+
+  /** An interrupt would close it, so once it is open, only the disk's own threads use it. */
+  private final FileChannel channel;
+
   private final UnsyncedWrites.@Nullable FileState writeState;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -73,8 +79,9 @@ public final class DiskFile implements AutoCloseable {
     // The calibration of a throttled disk measures the throttle, which charges for cached bytes
     // too.
     boolean isDirect = isUncached && !(isNew && disk.getThrottle().isActive());
-    channel = openChannel(path, isNew, isDirect);
-    size = channel.size();
+    OpenChannel opened = openUninterruptibly(path, isNew, isDirect);
+    channel = opened.channel;
+    size = opened.size;
   }
 
   /** Returns the name by which the file was opened. */
@@ -202,7 +209,7 @@ public final class DiskFile implements AutoCloseable {
           isWrite ? "write" : "read",
           name,
           () ->
-              getByteCount(
+              checkByteCount(
                   isWrite
                       ? channel.write(buffer, filePosition)
                       : channel.read(buffer, filePosition)));
@@ -218,26 +225,52 @@ public final class DiskFile implements AutoCloseable {
       ByteBuffer blocks = arena.allocate(alignedBytes, MAX_BLOCK_BYTES).asByteBuffer();
       while (blocks.position() < requiredBytes) {
         long filePosition = position - skippedBytes + blocks.position();
-        disk.runOperation("read", name, () -> getByteCount(channel.read(blocks, filePosition)));
+        disk.runOperation("read", name, () -> checkByteCount(channel.read(blocks, filePosition)));
       }
       destination.put(blocks.slice(skippedBytes, destination.remaining()));
     }
   }
 
-  /** With a same-thread executor this is pread and pwrite, and no interrupt closes the channel. */
-  private static AsynchronousFileChannel openChannel(Path path, boolean isNew, boolean isDirect)
+  private static OpenChannel openUninterruptibly(Path path, boolean isNew, boolean isDirect)
       throws IOException {
-    Set<OpenOption> options = isNew ? Set.of(CREATE, READ, WRITE) : Set.of(READ);
-    if (isDirect) {
-      try {
-        Set<OpenOption> directOptions = new HashSet<>(options);
-        directOptions.add(findDirectOption());
-        return AsynchronousFileChannel.open(path, directOptions, ImmediateEventExecutor.INSTANCE);
-      } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
-        // Some file systems refuse O_DIRECT. Any other failure repeats below.
+    boolean wasInterrupted = false;
+    try {
+      while (true) {
+        FileChannel opened = openChannel(path, isNew, isDirect);
+        wasInterrupted |= Thread.interrupted();
+        try {
+          return new OpenChannel(opened, isNew ? 0 : opened.size());
+        } catch (ClosedByInterruptException _) {
+          wasInterrupted |= Thread.interrupted();
+        } catch (IOException e) {
+          opened.close();
+          throw e;
+        }
+      }
+    } finally {
+      if (wasInterrupted) {
+        Thread.currentThread().interrupt();
       }
     }
-    return AsynchronousFileChannel.open(path, options, ImmediateEventExecutor.INSTANCE);
+  }
+
+  private static FileChannel openChannel(Path path, boolean isNew, boolean isDirect)
+      throws IOException {
+    Set<OpenOption> options = isNew ? Set.of(CREATE, READ, WRITE) : Set.of(READ);
+    try {
+      // The JDK refuses direct transfers that are not aligned to the file system's block size.
+      if (isDirect
+          && (isNew ? ALIGNMENT_BYTES : MAX_BLOCK_BYTES)
+                  % Files.getFileStore(Objects.requireNonNull(path.getParent())).getBlockSize()
+              == 0) {
+        Set<OpenOption> directOptions = new HashSet<>(options);
+        directOptions.add(findDirectOption());
+        return FileChannel.open(path, directOptions);
+      }
+    } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
+      // Some file systems refuse O_DIRECT. Any other failure repeats below.
+    }
+    return FileChannel.open(path, options);
   }
 
   /** Returns O_DIRECT, which is in the optional module jdk.unsupported. */
@@ -287,11 +320,7 @@ public final class DiskFile implements AutoCloseable {
     }
   }
 
-  private static int getByteCount(Future<Integer> transfer) throws IOException {
-    if (transfer.state() == Future.State.FAILED) {
-      throw new IOException(transfer.exceptionNow());
-    }
-    int byteCount = transfer.resultNow();
+  private static int checkByteCount(int byteCount) throws IOException {
     if (byteCount < 0) {
       throw new IOException("the file was truncated while open");
     }

@@ -17,6 +17,9 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -89,6 +92,18 @@ final class S3Client {
         .path(bucket, prefix + name)
         .method(method)
         .header("Content-Type", "application/octet-stream");
+  }
+
+  /** Returns a PUT of an object or a part. A bucket with Object Lock requires its checksum. */
+  Request createUploadRequest(String name, byte[] body) {
+    try {
+      byte[] digest = MessageDigest.getInstance("MD5").digest(body);
+      return createRequest(name, HttpMethod.PUT)
+          .header("Content-MD5", Base64.getEncoder().encodeToString(digest))
+          .requestBody(body);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("the JDK lacks MD5", e);
+    }
   }
 
   /** Runs {@code operation}, which sends one idempotent request, with {@link S3Retry}. */

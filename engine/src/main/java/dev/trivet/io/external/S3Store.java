@@ -43,9 +43,7 @@ final class S3Store implements ObjectStore {
     copyContent(content, ByteBuffer.wrap(body)::put);
     var _ =
         client.runOperation(
-            "write",
-            name,
-            () -> client.createRequest(name, HttpMethod.PUT).requestBody(body).responseAsBytes());
+            "write", name, () -> client.createUploadRequest(name, body).responseAsBytes());
   }
 
   /** S3 shows only durable objects. */

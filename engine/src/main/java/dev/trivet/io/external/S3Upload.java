@@ -78,10 +78,9 @@ final class S3Upload implements ObjectUpload {
             () ->
                 S3Client.requireSuccess(
                         client
-                            .createRequest(name, HttpMethod.PUT)
+                            .createUploadRequest(name, body)
                             .query("partNumber", Integer.toString(partTags.size() + 1))
                             .query("uploadId", uploadId)
-                            .requestBody(body)
                             .response())
                     .firstHeader("ETag")
                     .orElseThrow()));

@@ -9,6 +9,8 @@ import dev.trivet.io.IoAccount;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -42,6 +44,31 @@ class DiskTest {
       assertThat(file.read(1, 2, account)).containsExactly(2, 3);
       assertFailsWith(SqlState.DATA_CORRUPTED, () -> file.read(2, 2, account));
     }
+  }
+
+  @Test
+  void interruptsFailNoOpen() throws InterruptedException {
+    Disk disk = new Disk(directory);
+    disk.replaceFile("data", new byte[3], account);
+    FutureTask<Boolean> opens =
+        new FutureTask<>(
+            () -> {
+              for (int index = 0; index < 2000; index++) {
+                try (DiskFile file = disk.open("data")) {
+                  assertThat(file.getSize()).isEqualTo(3);
+                }
+              }
+              return Thread.interrupted();
+            });
+    Thread thread = Thread.ofPlatform().start(opens);
+    do {
+      thread.interrupt();
+    } while (!thread.join(Duration.ofNanos(20_000)));
+    assertThat(opens).succeedsWithin(Duration.ZERO);
+
+    Thread.currentThread().interrupt();
+    disk.open("data").close();
+    assertThat(Thread.interrupted()).isTrue();
   }
 
   @Test

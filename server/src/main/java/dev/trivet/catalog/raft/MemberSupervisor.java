@@ -3,9 +3,11 @@ package dev.trivet.catalog.raft;
 import dev.trivet.catalog.raft.HistoryGuard.LogSummary;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.disk.DirectoryIdentity;
 import dev.trivet.io.disk.Disk;
+import dev.trivet.io.disk.SpaceErrors;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.PeriodicTask;
 import dev.trivet.storage.file.HistoryFile;
@@ -16,8 +18,8 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +40,9 @@ final class MemberSupervisor implements AutoCloseable {
       "; to restore a backup, first empty the data directories of all nodes";
   private static final int PROBE_BYTES = 1 << 20;
 
+  /** Ratis waits 5 s for a leader's appenders, and version 3.2.2 can deadlock (RATIS-2719). */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+
   /** Why the files do not open, and what {@link RestartGuard#hasPeerWithCatalog} needs of them. */
   private record Corruption(String message, long committedIndex, @Nullable TermIndex lastEntry) {}
 
@@ -50,6 +55,7 @@ final class MemberSupervisor implements AutoCloseable {
   private volatile @Nullable RaftMember member;
   private volatile @Nullable Corruption corruption;
   private volatile boolean isDirectoryReplaced;
+  private volatile boolean isCloseOverdue;
 
   MemberSupervisor(
       Transport transport, Disk disk, List<String> memberIds, Duration electionTimeout) {
@@ -76,6 +82,10 @@ final class MemberSupervisor implements AutoCloseable {
     if (isDirectoryReplaced) {
       return "its data directory %s has been mounted over or replaced; restart it"
           .formatted(disk.getRoot());
+    }
+    if (isCloseOverdue) {
+      return "its catalog log has not closed within %d s; check its disk, and restart it"
+          .formatted(CLOSE_TIMEOUT.toSeconds());
     }
     Corruption current = corruption;
     if (current != null) {
@@ -109,10 +119,21 @@ final class MemberSupervisor implements AutoCloseable {
     closeMember();
   }
 
+  /** After a timeout the close continues, and no new member may open its files before it ends. */
   private void closeMember() throws IOException {
     RaftMember current = member;
-    if (current != null) {
-      current.close();
+    if (current == null) {
+      return;
+    }
+    CompletableFuture<Void> closing = current.closeAsync();
+    isCloseOverdue = !Futures.awaitQuietly(List.of(closing), CLOSE_TIMEOUT);
+    if (isCloseOverdue) {
+      throw new IOException(
+          "the catalog in %s has not closed within %d s; check the disk, and restart the coordinator"
+              .formatted(disk.getRoot(), CLOSE_TIMEOUT.toSeconds()));
+    }
+    if (closing.isCompletedExceptionally()) {
+      LOG.warn("the catalog in {} did not close cleanly", disk.getRoot(), closing.exceptionNow());
     }
   }
 
@@ -154,7 +175,7 @@ final class MemberSupervisor implements AutoCloseable {
     try {
       member = new RaftMember(transport, disk, memberIds, electionTimeout);
     } catch (IOException | RuntimeException e) {
-      if (memberIds.size() > 1 && isDiskFull(e)) {
+      if (memberIds.size() > 1 && SpaceErrors.isDiskFull(e)) {
         LOG.error(
             "the catalog in {} opens once its disk has space: {}", disk.getRoot(), e.toString());
         return;
@@ -210,19 +231,12 @@ final class MemberSupervisor implements AutoCloseable {
     disk.syncDirectory("");
   }
 
-  private static boolean isDiskFull(Throwable error) {
-    return Throwables.getCausalChain(error).stream()
-        .anyMatch(
-            cause ->
-                (cause instanceof TrivetException known
-                        && known.getSqlState() == SqlState.DISK_FULL)
-                    || cause.toString().contains("No space left"));
-  }
-
   /** Ratis reports bad bytes by many exception types, so this rules out the other causes. */
   private static boolean isCorruption(Throwable error) {
     for (Throwable cause = error; cause != null; cause = cause.getCause()) {
-      if (cause instanceof Error || cause instanceof FileSystemException || isDiskFull(cause)) {
+      if (cause instanceof Error
+          || cause instanceof FileSystemException
+          || SpaceErrors.isDiskFull(cause)) {
         return false;
       }
       if (cause instanceof TrivetException known) {

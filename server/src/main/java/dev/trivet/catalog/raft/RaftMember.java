@@ -14,6 +14,7 @@ import dev.trivet.io.message.Serialization;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.PeriodicTask;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -45,7 +46,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One member of the Raft group, and the requests that it serves as leader or follower. */
-final class RaftMember implements AutoCloseable {
+final class RaftMember {
   static final String DIRECTORY_NAME = "catalog";
   static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(new UUID(0, 1));
   static final String GROUP_DIRECTORY_NAME = DIRECTORY_NAME + "/" + GROUP_ID.getUuid();
@@ -99,6 +100,7 @@ final class RaftMember implements AutoCloseable {
   private volatile @Nullable String refusal;
   private volatile boolean isLogObsolete;
   private volatile boolean isDiskStalled;
+  private @Nullable CompletableFuture<Void> closing;
 
   // Used only by the thread of peerPolls.
   private long lastFlushIndex;
@@ -236,12 +238,23 @@ final class RaftMember implements AutoCloseable {
     refusal = reason;
   }
 
-  @Override
-  public void close() throws IOException {
+  /** Starts to close this member on another thread, unless an earlier call has done so. */
+  synchronized CompletableFuture<Void> closeAsync() {
+    if (closing == null) {
+      closing =
+          CompletableFuture.runAsync(
+              this::closeServer, Thread.ofPlatform().name("catalog-close").daemon()::start);
+    }
+    return closing;
+  }
+
+  private void closeServer() {
     peerPolls.close();
     historyWrites.close();
     try (syncedIndexFile) {
       server.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -47,7 +47,7 @@ abstract class FollowerFixture extends RaftGroupFixture {
 
   @AfterEach
   void stopFollower() throws IOException {
-    follower.close();
+    follower.closeAsync().join();
   }
 
   void startFollower() throws IOException {

@@ -15,6 +15,7 @@ import dev.trivet.io.network.Credential;
 import dev.trivet.io.network.Transport;
 import dev.trivet.io.network.TransportConfig;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -113,6 +114,12 @@ abstract class RaftGroupFixture {
     startMember(FIRST);
     waitUntil(() -> !members.get(FIRST).catalog.isAbstaining());
     return transports.get(SECOND);
+  }
+
+  static Field findField(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   /** Returns the header of a request to the first member. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.catalog.raft.RaftRpc.Operation;
 import dev.trivet.io.Futures;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -127,11 +126,5 @@ class TermChangeTest extends FollowerFixture {
 
   private RaftServer.Division getDivision() throws ReflectiveOperationException {
     return (RaftServer.Division) findField(follower, "division").get(follower);
-  }
-
-  private static Field findField(Object owner, String name) throws NoSuchFieldException {
-    Field field = owner.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
   }
 }
