@@ -1,5 +1,5 @@
--- One view per table of schema.sql. The variables and the random macros are Siltmark's.
--- include ../generate.sql
+-- One view per table of schema.sql.
+-- include ../macros.sql
 
 CREATE MACRO account_count() AS scaled(20000, 200);
 CREATE MACRO address_count() AS scaled(1500000, 1000);

@@ -1,5 +1,5 @@
 -- Siltmark's rows with every identifier as a text code of 12 to 20 characters.
--- include ../generate.sql
+-- requires siltmark
 
 -- An odd multiplier permutes the numbers of digit_count hexadecimal digits, so codes are unique and unordered.
 CREATE MACRO to_code(prefix, id, digit_count) AS

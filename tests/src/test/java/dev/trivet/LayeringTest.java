@@ -143,6 +143,18 @@ class LayeringTest {
   }
 
   @Test
+  void theOracleSharesNoCodeWithTheEngine() {
+    String ownClasses = "dev\\.trivet\\.benchmark\\.(oracle\\..*|siltmark\\..*|Answer)";
+    noClasses()
+        .that()
+        .haveNameMatching(ownClasses)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("(?!" + ownClasses + "$)dev\\.trivet\\..*")
+        .check(CLASSES);
+  }
+
+  @Test
   void nothingDeserializesJavaObjects() {
     noClasses()
         .should()

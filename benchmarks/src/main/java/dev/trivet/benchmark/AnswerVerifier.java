@@ -5,6 +5,8 @@ import dev.trivet.sql.ast.QueryBody.SelectBlock;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.SqlParser;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,8 +31,23 @@ public final class AnswerVerifier {
     orderColumns = findOrderColumns(sql, expected.columnNames());
   }
 
+  /** Runs {@code sql}, and keeps as much of its result as {@link #findDifference} needs. */
+  public Answer fetchAnswer(Connection connection, String sql) throws SQLException {
+    return expected.holdsChecksum()
+        ? Answer.fetchChecksum(connection, sql)
+        : Answer.fetch(connection, sql);
+  }
+
   /** Describes the first difference, or returns empty if the answer is right. */
   public Optional<String> findDifference(Answer actual) {
+    if (expected.holdsChecksum()) {
+      Answer checksum = actual.toChecksum();
+      return checksum.rows().equals(expected.rows())
+          ? Optional.empty()
+          : Optional.of(
+              "expected the row count and checksum %s, got %s"
+                  .formatted(expected.rows().getFirst(), checksum.rows().getFirst()));
+    }
     if (actual.columnNames().size() != expected.columnNames().size()) {
       return Optional.of(
           "expected columns " + expected.columnNames() + ", got " + actual.columnNames());

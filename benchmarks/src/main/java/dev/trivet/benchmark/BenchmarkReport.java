@@ -95,7 +95,7 @@ final class BenchmarkReport {
   }
 
   void printSummary() {
-    printLine("%d of %d answers equal DuckDB's", rooflineRatios.size(), seconds.size());
+    printLine("%d of %d answers equal the reference", rooflineRatios.size(), seconds.size());
     if (!rooflineRatios.isEmpty()) {
       printLine(
           "predicted within 2x of the measured time: %d of %d queries (%.0f%%)",

@@ -3,6 +3,8 @@ package dev.trivet.benchmark;
 import dev.trivet.benchmark.Workload.Query;
 import dev.trivet.benchmark.Workload.Table;
 import dev.trivet.cluster.WorkloadDirectory;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -12,6 +14,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -21,65 +24,88 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A workload's generated files, {@code TABLE/*.parquet}, and its cached reference answers.
- *
- * @param partialResults null unless the dataset is sharded; they then replace the generated files
+ * A workload's rows and its cached reference answers. Its files, {@code TABLE/*.parquet}, are
+ * generated when they are first needed: Siltmark's loads and its 12 queries need none.
  */
-public record Dataset(Workload workload, Path directory, @Nullable PartialResults partialResults) {
-  /**
-   * Returns the workload's dataset in {@code cacheDirectory}, and generates it if it is missing.
-   */
-  public static Dataset prepare(Workload workload, Path cacheDirectory)
-      throws IOException, SQLException {
-    Path directory = cacheDirectory.toAbsolutePath().resolve(workload.getDatasetName());
-    FileCache.createOnce(directory, partial -> generate(workload, partial));
-    return new Dataset(workload, directory, null);
+public final class Dataset {
+  private static final int THREAD_COUNT = Runtime.getRuntime().availableProcessors();
+
+  private final Workload workload;
+  private final Path directory;
+  private final @Nullable OracleReference oracle;
+
+  private Dataset(Workload workload, Path cacheDirectory) {
+    this.workload = workload;
+    directory = cacheDirectory.toAbsolutePath().resolve(workload.getDatasetName());
+    oracle =
+        workload instanceof SiltmarkWorkload siltmark
+            ? new OracleReference(siltmark, cacheDirectory)
+            : null;
   }
 
-  /** Returns the dataset that {@link ShardLoader}s load. */
-  public static Dataset openSharded(SiltmarkWorkload workload, Path cacheDirectory) {
-    Path directory =
-        cacheDirectory.toAbsolutePath().resolve("sharded").resolve(workload.getDatasetName());
-    return new Dataset(
-        workload, directory, new PartialResults(workload, directory.resolve("partials")));
+  /** Returns the workload's dataset, which keeps what it computes in {@code cacheDirectory}. */
+  public static Dataset prepare(Workload workload, Path cacheDirectory) {
+    return new Dataset(workload, cacheDirectory);
   }
 
   public static String formatScaleFactor(double scaleFactor) {
     return BigDecimal.valueOf(scaleFactor).stripTrailingZeros().toPlainString();
   }
 
+  public Workload workload() {
+    return workload;
+  }
+
   public String getName() {
-    return directory.getFileName().toString();
+    return workload.getDatasetName();
+  }
+
+  /** Generates the files unless they are cached, and returns their directory. */
+  public Path prepareFiles() {
+    try {
+      FileCache.createOnce(directory, partial -> generate(workload, partial));
+      return directory;
+    } catch (IOException | SQLException error) {
+      throw new TrivetException(
+          SqlState.IO_ERROR, "cannot generate " + directory + ": " + error, error);
+    }
   }
 
   public List<Path> getFiles(Table table) {
-    return WorkloadDirectory.listFiles(directory.resolve(table.name()), ".parquet");
+    return WorkloadDirectory.listFiles(prepareFiles().resolve(table.name()), ".parquet");
   }
 
-  /** Returns DuckDB's answer on the same files. */
+  /** Returns the oracle's answer if it has one, and otherwise DuckDB's. */
   public Answer getReferenceAnswer(Query query) throws IOException, SQLException {
-    Path file = getCacheFile(query, ".json");
-    FileCache.createOnce(
-        file, partial -> JsonMapper.shared().writeValue(partial, computeAnswer(query)));
-    return JsonMapper.shared().readValue(file, Answer.class);
+    Optional<OracleReference> reference = findOracle(query);
+    return reference.isPresent() ? reference.get().getAnswer(query) : getDuckDbAnswer(query);
   }
 
-  private Answer computeAnswer(Query query) throws SQLException {
-    if (partialResults == null) {
-      try (Connection duckDb = openDuckDb()) {
-        return Answer.fetch(duckDb, query.sql());
-      }
-    }
-    try (Connection duckDb = openEmptyDuckDb()) {
-      List<Path> files = partialResults.listFiles(query, WeekRange.WEEK_COUNT);
-      return QueryMerge.readMerge(query).mergeResults(duckDb, DuckDb.formatScan(files));
-    }
+  /** Returns nothing for a workload other than Siltmark. */
+  public Optional<OracleReference> findOracle() {
+    return Optional.ofNullable(oracle);
   }
 
-  /** Returns the path at which a result of {@code query} is cached. */
-  Path getCacheFile(Query query, String extension) {
+  /** Returns the oracle if it answers {@code query}. */
+  public Optional<OracleReference> findOracle(Query query) {
+    return findOracle().filter(reference -> reference.coversQuery(query));
+  }
+
+  boolean hasChecksumAnswer(Query query) {
+    return oracle != null && oracle.hasChecksumAnswer(query);
+  }
+
+  Answer getDuckDbAnswer(Query query) throws IOException, SQLException {
     String digest = FileCache.computeDigest(query.sql());
-    return directory.resolve("answers").resolve(query.name() + "-" + digest + extension);
+    Path file = prepareFiles().resolve("answers", query.name() + "-" + digest + ".json");
+    FileCache.createOnce(
+        file,
+        partial -> {
+          try (Connection duckDb = openDuckDb()) {
+            JsonMapper.shared().writeValue(partial, Answer.fetch(duckDb, query.sql()));
+          }
+        });
+    return JsonMapper.shared().readValue(file, Answer.class);
   }
 
   /** Opens DuckDB with the files of each table as a view. */
@@ -99,11 +125,10 @@ public record Dataset(Workload workload, Path directory, @Nullable PartialResult
    */
   Connection loadDuckDb() throws SQLException {
     Connection duckDb = openEmptyDuckDb();
-    int groupFileCount = Runtime.getRuntime().availableProcessors();
     for (Table table : workload.getTables()) {
       String statement = "CREATE TABLE " + table.name() + " AS";
       for (List<Path> files :
-          getFiles(table).stream().gather(Gatherers.windowFixed(groupFileCount)).toList()) {
+          getFiles(table).stream().gather(Gatherers.windowFixed(THREAD_COUNT)).toList()) {
         Jdbc.execute(duckDb, statement + " " + DuckDb.formatScan(files));
         Jdbc.execute(duckDb, "CHECKPOINT");
         statement = "INSERT INTO " + table.name();
@@ -113,12 +138,22 @@ public record Dataset(Workload workload, Path directory, @Nullable PartialResult
   }
 
   private Connection openEmptyDuckDb() throws SQLException {
-    return DuckDb.open(directory.resolve("spill-" + ProcessHandle.current().pid()));
+    return DuckDb.open(prepareFiles().resolve("spill-" + ProcessHandle.current().pid()));
   }
 
   private static void generate(Workload workload, Path directory) throws IOException {
-    ExecutorService executor =
-        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+    long freeBytes = Files.getFileStore(Files.createDirectories(directory)).getUsableSpace();
+    if (workload.estimateFileBytes() > freeBytes) {
+      throw new TrivetException(
+          SqlState.DISK_FULL,
+          "the Parquet files of %s need about %d GB, but %s has %d GB free; only Siltmark's 12 queries and their variants are verified without files"
+              .formatted(
+                  workload.getDatasetName(),
+                  workload.estimateFileBytes() / 1_000_000_000,
+                  directory.getParent(),
+                  freeBytes / 1_000_000_000));
+    }
+    ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
     try {
       List<CompletableFuture<Void>> slices = new ArrayList<>();
       for (Table table : workload.getTables()) {
@@ -138,7 +173,7 @@ public record Dataset(Workload workload, Path directory, @Nullable PartialResult
   }
 
   private static void writeSlice(Workload workload, Table table, int index, Path directory) {
-    try (Connection duckDb = DuckDb.open(directory.resolve("spill-" + index))) {
+    try (Connection duckDb = DuckDb.open(directory.resolve("spill-" + index), THREAD_COUNT)) {
       Jdbc.execute(duckDb, "SET threads = 1");
       // generate.sql is written for DuckDB's own division.
       Jdbc.execute(duckDb, "RESET integer_division");

@@ -1,6 +1,7 @@
 package dev.trivet.benchmark;
 
 import dev.trivet.benchmark.Workload.Table;
+import dev.trivet.benchmark.generator.TableGenerator;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
@@ -17,16 +18,12 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and loads a dataset's tables. The table {@code benchmark_dataset} records which dataset a
  * cluster holds, so a later run skips what is loaded. No table is ever dropped.
- *
- * @param labelPrefix precedes the table's name in each load's label; null for loads without one
  */
-public record DatasetLoader(
-    String url, Dataset dataset, Layout layout, @Nullable String labelPrefix) {
+public record DatasetLoader(String url, Dataset dataset, Layout layout) {
   private static final int MAX_CONCURRENT_LOADS = 3;
   private static final int MIN_THREADS_PER_LOAD = 2;
 
@@ -36,10 +33,6 @@ public record DatasetLoader(
     KEYED,
     /** Every table {@code DISTRIBUTED RANDOMLY}. */
     RANDOM
-  }
-
-  public DatasetLoader(String url, Dataset dataset, Layout layout) {
-    this(url, dataset, layout, null);
   }
 
   static List<String> findCommittedLabels(String url, String prefix) throws SQLException {
@@ -52,14 +45,34 @@ public record DatasetLoader(
 
   /** Creates the tables unless they exist, and returns those that are still empty. */
   public List<Table> createTables() throws SQLException {
+    if (createSchemaOnce(List.of())) {
+      return dataset.workload().getTables();
+    }
+    try (Connection connection = SqlUrl.parse(url).connect()) {
+      List<Table> emptyTables = new ArrayList<>();
+      for (Table table : dataset.workload().getTables()) {
+        if (Jdbc.queryStrings(connection, "SELECT 1 FROM " + table.name() + " LIMIT 1").isEmpty()) {
+          emptyTables.add(table);
+        }
+      }
+      return emptyTables;
+    }
+  }
+
+  /**
+   * Creates the tables and runs {@code statements}, in one transaction. Returns false if the
+   * cluster already has the dataset's tables, and throws if it has another's.
+   */
+  public boolean createSchemaOnce(List<String> statements) throws SQLException {
     try (Connection connection = SqlUrl.parse(url).connect()) {
       List<String> existing = findLoadedDataset(connection);
       if (existing.isEmpty()) {
-        try (Connection transaction = SqlUrl.parse(url).connect()) {
-          createSchema(transaction);
-          return dataset.workload().getTables();
+        try {
+          createSchema(connection, statements);
+          return true;
         } catch (SQLException error) {
-          // The loader of another shard may have created the tables meanwhile.
+          // Another machine may have created the tables meanwhile.
+          connection.rollback();
           existing = findLoadedDataset(connection);
           if (existing.isEmpty()) {
             throw error;
@@ -72,13 +85,7 @@ public record DatasetLoader(
             "the cluster holds %s, not %s; use another cluster directory"
                 .formatted(existing.getFirst(), getDescription()));
       }
-      List<Table> emptyTables = new ArrayList<>();
-      for (Table table : dataset.workload().getTables()) {
-        if (Jdbc.queryStrings(connection, "SELECT 1 FROM " + table.name() + " LIMIT 1").isEmpty()) {
-          emptyTables.add(table);
-        }
-      }
-      return emptyTables;
+      return false;
     }
   }
 
@@ -90,7 +97,7 @@ public record DatasetLoader(
   public long loadTables(List<Table> tables) {
     int threadCount = LoadRequest.getDefaultThreadCount();
     List<Table> bySize =
-        tables.stream().sorted(Comparator.comparingLong(this::getFileBytes).reversed()).toList();
+        tables.stream().sorted(Comparator.comparingLong(this::estimateSize).reversed()).toList();
     return bySize.isEmpty()
         ? 0
         : loadTable(bySize.getFirst(), threadCount)
@@ -115,19 +122,28 @@ public record DatasetLoader(
   }
 
   private long loadTable(Table table, int threadCount) {
+    if (dataset.workload() instanceof SiltmarkWorkload siltmark) {
+      TableGenerator generator = siltmark.createGenerator(table.name());
+      return generator.loadRows(url, generator.getIds(), null, threadCount).rowCount();
+    }
     return FileLoader.load(
             new LoadRequest(
                 url,
                 table.name(),
                 dataset.getFiles(table),
-                labelPrefix == null ? null : labelPrefix + table.name(),
+                null,
                 false,
                 FileOptions.DEFAULT,
                 threadCount))
         .rowCount();
   }
 
-  private long getFileBytes(Table table) {
+  /** Returns rows or bytes, which only order the tables of one workload. */
+  private long estimateSize(Table table) {
+    if (dataset.workload() instanceof SiltmarkWorkload siltmark) {
+      TableGenerator generator = siltmark.createGenerator(table.name());
+      return generator.estimateRowCount(generator.getIds());
+    }
     return dataset.getFiles(table).stream().mapToLong(file -> file.toFile().length()).sum();
   }
 
@@ -146,7 +162,7 @@ public record DatasetLoader(
     }
   }
 
-  private void createSchema(Connection connection) throws SQLException {
+  private void createSchema(Connection connection, List<String> statements) throws SQLException {
     connection.setAutoCommit(false);
     for (Table table : dataset.workload().getTables()) {
       String distribution = layout == Layout.KEYED ? table.distribution() : "RANDOMLY";
@@ -159,6 +175,9 @@ public record DatasetLoader(
     Jdbc.execute(
         connection,
         "INSERT INTO benchmark_dataset VALUES (" + Jdbc.quoteLiteral(getDescription()) + ")");
+    for (String statement : statements) {
+      Jdbc.execute(connection, statement);
+    }
     connection.commit();
   }
 }

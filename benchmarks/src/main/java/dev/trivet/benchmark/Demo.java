@@ -41,7 +41,7 @@ public record Demo(PrintWriter output) {
       boolean isRight = showQueries(dataset, cluster.getUrl());
       output.println(
           isRight
-              ? "Every answer equals DuckDB's. Stopping the cluster."
+              ? "Every answer equals the reference. Stopping the cluster."
               : "An answer was wrong. Stopping the cluster.");
       return isRight;
     }
@@ -70,7 +70,8 @@ public record Demo(PrintWriter output) {
     Optional<String> difference = new AnswerVerifier(query.sql(), expected).findDifference(answer);
     output.printf(
         "(%d rows, %s)%n%n",
-        answer.rows().size(), difference.map(text -> "WRONG: " + text).orElse("equal to DuckDB's"));
+        answer.rows().size(),
+        difference.map(text -> "WRONG: " + text).orElse("equal to the reference"));
     Jdbc.queryStrings(connection, "EXPLAIN ANALYZE " + query.sql()).forEach(output::println);
     return difference.isEmpty();
   }

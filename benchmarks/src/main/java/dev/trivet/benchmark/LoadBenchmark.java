@@ -55,7 +55,6 @@ public final class LoadBenchmark {
   private final PrintWriter output;
   private final List<TrafficReport> reports = new ArrayList<>();
   private final List<Outcome> tileOutcomes = new ArrayList<>();
-  private int loadCount;
 
   public LoadBenchmark(
       NewSales newSales, List<Query> queries, Options options, PrintWriter output) {
@@ -90,7 +89,6 @@ public final class LoadBenchmark {
             dashboards == null
                 ? List.of()
                 : dashboards.drawArrivals(newSales.dataset(), arrivals.getLast().hours());
-        client.prepareLoads(arrivals);
         try (UtilizationSampler sampler = new UtilizationSampler(url, SAMPLE_INTERVAL)) {
           TrafficClient.Results results =
               client.sendArrivals(arrivals, tileArrivals, tileConnections, options.timeFactor);
@@ -100,7 +98,6 @@ public final class LoadBenchmark {
         }
         output.println("before verification: " + reports.getLast().formatSummary());
       }
-      loadCount = client.getLoadCount();
     }
     if (!tileOutcomes.isEmpty()) {
       output.println(
@@ -117,13 +114,12 @@ public final class LoadBenchmark {
   public boolean printReport() throws IOException, SQLException {
     TileReport tiles = new TileReport(tileOutcomes, options.timeFactor);
     boolean isCorrect = true;
-    try (SnapshotReference reference = new SnapshotReference(newSales, loadCount)) {
-      for (TrafficReport report : reports) {
-        isCorrect &= verifyAnswers(report.getOutcomes(), report::markFailed, reference);
-        report.printDetails(output);
-      }
-      isCorrect &= verifyAnswers(tileOutcomes, tiles::markFailed, reference);
+    SnapshotReference reference = new SnapshotReference(newSales);
+    for (TrafficReport report : reports) {
+      isCorrect &= verifyAnswers(report.getOutcomes(), report::markFailed, reference);
+      report.printDetails(output);
     }
+    isCorrect &= verifyAnswers(tileOutcomes, tiles::markFailed, reference);
     if (!tileOutcomes.isEmpty()) {
       tiles.printDetails(output);
       output.println(tiles.formatSummary());

@@ -1,13 +1,9 @@
 package dev.trivet.benchmark;
 
+import dev.trivet.benchmark.generator.IdRange;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
-import dev.trivet.loader.FileLoader;
-import dev.trivet.loader.FileOptions;
 import dev.trivet.loader.LoadRequest;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 
@@ -57,51 +53,33 @@ public record NewSales(SiltmarkWorkload workload, Dataset dataset, Schedule sche
     return countLoads(url, schedule, TABLES.getLast());
   }
 
-  /** Creates the files of a load unless they are cached. */
-  void generateFiles(int loadIndex) throws IOException, SQLException {
-    if (loadIndex >= schedule.sliceCount) {
+  void checkLoadCount(int loadCount) {
+    if (loadCount > schedule.sliceCount) {
       throw new TrivetException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "a cluster takes at most %d loads of new sales; use another cluster directory"
               .formatted(schedule.sliceCount));
     }
-    for (String table : TABLES) {
-      FileCache.createOnce(
-          getFile(table, loadIndex), partial -> writeSlice(table, loadIndex, partial));
-    }
   }
 
-  void loadFiles(String url, int loadIndex) {
+  /** The first {@code loadCount} loads repeat the baskets from this id to the last one. */
+  long getFirstRepeatedBasket(int loadCount) {
+    IdRange baskets = new IdRange(0, workload.getSiltmark().baskets.count);
+    return baskets.getSlice(schedule.sliceCount - loadCount, schedule.sliceCount).start();
+  }
+
+  void loadRows(String url, int loadIndex) {
+    IdRange baskets =
+        new IdRange(getFirstRepeatedBasket(loadIndex + 1), getFirstRepeatedBasket(loadIndex));
     for (String table : TABLES) {
-      FileLoader.load(
-          new LoadRequest(
+      workload
+          .createGenerator(table)
+          .withRepeatedBaskets()
+          .loadRows(
               url,
-              table,
-              List.of(getFile(table, loadIndex)),
+              baskets,
               schedule.getLabelPrefix(table) + loadIndex,
-              false,
-              FileOptions.DEFAULT,
-              LoadRequest.getDefaultThreadCount()));
-    }
-  }
-
-  Path getFile(String table, int loadIndex) {
-    return dataset
-        .directory()
-        .resolve(schedule.name + "-sales")
-        .resolve(table + "-" + loadIndex + ".parquet");
-  }
-
-  private void writeSlice(String table, int loadIndex, Path file) throws SQLException {
-    try (Connection duckDb = DuckDb.open(dataset.directory().resolve("spill-new-sales"))) {
-      Jdbc.execute(duckDb, "RESET integer_division");
-      workload.defineViews(duckDb, schedule.sliceCount - 1 - loadIndex, schedule.sliceCount);
-      Jdbc.execute(
-          duckDb,
-          "CREATE VIEW new_rows AS SELECT * REPLACE (2 * basket_count() - basket_id AS basket_id)"
-              + " FROM "
-              + table);
-      DuckDb.writeParquet(duckDb, "new_rows", file);
+              LoadRequest.getDefaultThreadCount());
     }
   }
 

@@ -3,7 +3,9 @@ package dev.trivet.benchmark;
 import dev.trivet.benchmark.Workload.Query;
 import dev.trivet.cluster.WorkloadDirectory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 
 /** The weighted query variants of {@code workload/variants.tsv}, and optional ad hoc queries. */
@@ -11,6 +13,7 @@ public final class QueryMix {
   /** Each variant as many times as its weight. */
   private final List<Query> draws = new ArrayList<>();
 
+  private final Map<String, String> variantNamesBySql = new HashMap<>();
   private final List<Query> adHocQueries;
 
   public QueryMix(List<Query> queries) {
@@ -35,6 +38,11 @@ public final class QueryMix {
     return draws.stream().distinct().toList();
   }
 
+  /** Returns for each variant's text its query's name and, after a space, its replacement. */
+  Map<String, String> getVariantNamesBySql() {
+    return variantNamesBySql;
+  }
+
   public Query draw(Random random) {
     List<Query> source = adHocQueries.isEmpty() || random.nextBoolean() ? draws : adHocQueries;
     return source.get(random.nextInt(source.size()));
@@ -48,6 +56,7 @@ public final class QueryMix {
       }
       sql = sql.replace(fields[2], fields[3]);
     }
+    variantNamesBySql.put(sql, fields.length > 2 ? query.name() + " " + fields[3] : query.name());
     for (int i = Integer.parseInt(fields[1]); i > 0; i--) {
       draws.add(new Query(query.name(), sql));
     }

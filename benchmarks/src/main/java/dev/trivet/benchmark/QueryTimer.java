@@ -41,7 +41,7 @@ public final class QueryTimer {
     try {
       Duration startCpuTime = cpuClock.get();
       long startNanos = System.nanoTime();
-      Answer answer = Answer.fetch(connection, query.sql());
+      Answer answer = verifier.fetchAnswer(connection, query.sql());
       double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
       firstSeconds = Double.isNaN(firstSeconds) ? elapsedSeconds : firstSeconds;
       if (!isWarmup) {

@@ -78,6 +78,6 @@ record SmallLoads(Dataset dataset, int loadCount) {
   }
 
   private Path getDirectory() {
-    return dataset.directory().resolve("small-loads-" + loadCount);
+    return dataset.prepareFiles().resolve("small-loads-" + loadCount);
   }
 }

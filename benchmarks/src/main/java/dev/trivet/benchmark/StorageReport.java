@@ -62,7 +62,7 @@ public record StorageReport(String url, Dataset dataset) {
 
   private Map<String, Long> queryParquetBytes(Connection duckDb, Table table) throws SQLException {
     String files =
-        Jdbc.quoteLiteral(dataset.directory().resolve(table.name()).resolve("*.parquet"));
+        Jdbc.quoteLiteral(dataset.prepareFiles().resolve(table.name()).resolve("*.parquet"));
     String sql =
         "SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(%s) GROUP BY 1"
             .formatted(files);

@@ -4,7 +4,6 @@ import dev.trivet.benchmark.TrafficPattern.Arrival;
 import dev.trivet.benchmark.Workload.Query;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.io.Futures;
-import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -80,14 +79,6 @@ public final class TrafficClient implements AutoCloseable {
     return startedLoadCount.get();
   }
 
-  /** Generates the files of the loads that {@link #sendArrivals} starts among {@code arrivals}. */
-  public void prepareLoads(List<Arrival> arrivals) throws IOException, SQLException {
-    int loadCount = getLoadCount() + countDueLoads(arrivals.getLast());
-    for (int index = 0; index < loadCount; index++) {
-      newSales.generateFiles(index);
-    }
-  }
-
   /** Sends open-loop traffic, in which a projected second lasts {@code 1 / timeFactor} seconds. */
   public Results sendArrivals(List<Arrival> arrivals, double timeFactor) {
     return sendArrivals(arrivals, List.of(), connections, timeFactor);
@@ -102,6 +93,7 @@ public final class TrafficClient implements AutoCloseable {
       List<Arrival> tileArrivals,
       ConnectionPool tileConnections,
       double timeFactor) {
+    newSales.checkLoadCount(getLoadCount() + countDueLoads(arrivals.getLast()));
     double secondsPerHour = 3600 / timeFactor;
     OpenLoopDriver driver = new OpenLoopDriver(tileArrivals.isEmpty());
     QueryStream queries = new QueryStream(arrivals, connections);
@@ -138,7 +130,10 @@ public final class TrafficClient implements AutoCloseable {
     Answer answer = null;
     String error = "";
     try {
-      answer = Answer.fetch(connection, query.sql());
+      answer =
+          newSales.dataset().hasChecksumAnswer(query)
+              ? Answer.fetchChecksum(connection, query.sql())
+              : Answer.fetch(connection, query.sql());
     } catch (SQLException e) {
       error = e.getSQLState() + " " + e.getMessage();
     } finally {
@@ -160,7 +155,7 @@ public final class TrafficClient implements AutoCloseable {
   /** Loads commit in order, so a count identifies a snapshot. */
   private double runLoad(CompletableFuture<Double> previous, long dueNanos) {
     Futures.await(previous);
-    newSales.loadFiles(url, startedLoadCount.getAndIncrement());
+    newSales.loadRows(url, startedLoadCount.getAndIncrement());
     acknowledgedLoadCount.incrementAndGet();
     return (System.nanoTime() - dueNanos) / 1e9;
   }

@@ -33,6 +33,11 @@ public interface Workload {
     return names.stream().map(name -> queries.get(knownNames.indexOf(name))).toList();
   }
 
+  /** Returns the size of all Parquet files, or 0 if it is unknown. */
+  default long estimateFileBytes() {
+    return 0;
+  }
+
   /** Returns how many slices {@code table} is generated in. Slices are independent. */
   int getSliceCount(Table table);
 

@@ -40,6 +40,22 @@ class AnswerVerifierTest {
     assertThat(verifier.findDifference(createAnswer("a,9,0.5"))).hasValue("expected 4 rows, got 1");
   }
 
+  @Test
+  void checksumAcceptsOnlyTheSameMultiset() {
+    AnswerVerifier checksum =
+        new AnswerVerifier(
+            "SELECT * FROM t", createAnswer("a,9,1", "b,7,1", "b,7,1", "c,8,2").toChecksum());
+    assertThat(checksum.findDifference(createAnswer("b,7,1", "c,8,2", "b,7,1", "a,9,1"))).isEmpty();
+    assertThat(
+            List.of(
+                createAnswer("a,9,1", "c,8,2"),
+                createAnswer("a,9,1", "a,9,1", "a,9,1", "c,8,2"),
+                createAnswer("a,8,1", "b,7,1", "b,7,1", "c,9,2"),
+                createAnswer("a,1,9", "b,7,1", "b,7,1", "c,8,2"),
+                createAnswer("a9,,1", "b,7,1", "b,7,1", "c,8,2")))
+        .allMatch(answer -> checksum.findDifference(answer).isPresent());
+  }
+
   private static Answer createAnswer(String... rows) {
     return new Answer(
         List.of("name", "total", "mean"),

@@ -30,7 +30,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs the workloads on the nodes and disks of small-5, and compares each answer with DuckDB's. */
+/**
+ * Runs the workloads on the nodes and disks of small-5, and compares each answer with the
+ * reference.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 class WorkloadsTest {
   private static final List<String> STRATEGIES =
@@ -64,14 +67,17 @@ class WorkloadsTest {
   @CsvSource({
     "freight, freight/queries, KEYED",
     "siltmark-text, siltmark-text/queries, RANDOM",
-    "., analyst, KEYED",
-    "., reports, RANDOM"
+    "siltmark, analyst, KEYED",
+    "siltmark, reports, RANDOM"
   })
   void directoryWorkloadIsRight(String name, String queryDirectory, Layout layout)
       throws IOException, SQLException {
     Path root = WorkloadDirectory.findDirectory();
     Workload workload =
-        DirectoryWorkload.readDirectory(root.resolve(name), 0.01, 7, root.resolve(queryDirectory));
+        name.equals(SiltmarkWorkload.NAME)
+            ? new SiltmarkWorkload(0.01, 7, root.resolve(queryDirectory))
+            : DirectoryWorkload.readDirectory(
+                root.resolve(name), 0.01, 7, root.resolve(queryDirectory));
     Dataset dataset = Dataset.prepare(workload, cacheDirectory);
     try (InProcessCluster cluster = startAndLoad(dataset, layout);
         Connection connection = cluster.connect()) {
@@ -118,7 +124,7 @@ class WorkloadsTest {
   void commandReusesLoadedDataAndRefusesOtherData() {
     try (InProcessCluster cluster = startCluster()) {
       assertThat(runCommand(cluster, "keyed", 0))
-          .contains("loaded", "2 of 2 answers equal DuckDB's")
+          .contains("loaded", "2 of 2 answers equal the reference")
           .containsPattern("predicted within 2x of the measured time: [0-2] of 2 queries")
           .containsPattern("stored: \\d+ bytes, Parquet: \\d+ bytes, ratio 0\\.\\d+")
           .matches("(?s).*\ngeometric mean: [0-9.]+ s measured \\([0-9.]+ s projected\\)\n");

@@ -24,7 +24,7 @@ public final class WorkloadDirectory {
                     .getLocation()
                     .toString()));
     for (Path parent = codeSource; parent != null; parent = parent.getParent()) {
-      if (Files.isRegularFile(parent.resolve("workload/generate.sql"))) {
+      if (Files.isRegularFile(parent.resolve("workload/variants.tsv"))) {
         return parent.resolve("workload");
       }
     }

@@ -12,6 +12,7 @@ import dev.trivet.benchmark.SpillWorkload;
 import dev.trivet.benchmark.TransferBenchmark;
 import dev.trivet.benchmark.Workload;
 import dev.trivet.benchmark.WorkloadFiles;
+import dev.trivet.benchmark.siltmark.Siltmark;
 import dev.trivet.benchmark.tpc.TpcdsWorkload;
 import dev.trivet.benchmark.tpc.TpchWorkload;
 import dev.trivet.cluster.WorkloadDirectory;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Spec;
 /** The {@code trivet benchmark} commands. Each exits with 1 unless every answer is right. */
 @Command(
     name = "benchmark",
-    description = "Generate data, load it, time queries and verify their answers against DuckDB.",
+    description = "Generate data, load it, time queries and verify their answers.",
     subcommands = {
       WaitsCommand.class,
       AllToAllCommand.class,
@@ -42,7 +44,8 @@ import picocli.CommandLine.Spec;
       DifferentialCommand.class,
       SqlLogicTestCommand.class,
       ScaleCommand.class,
-      LoadShardCommand.class,
+      LoadPartsCommand.class,
+      GeneratorCommand.class,
       RecoveryCommand.class,
       FaultsCommand.class,
       LargeStatementsCommand.class,
@@ -57,7 +60,6 @@ final class BenchmarkCommand {
   @Spec CommandSpec spec;
 
   static final class ScaleOption {
-    private static final double MAX_SCALE_FACTOR = 100_000;
 
     @Option(
         names = "--scale-factor",
@@ -67,7 +69,7 @@ final class BenchmarkCommand {
     double value;
 
     double getValue() {
-      if (!(value > 0 && value <= MAX_SCALE_FACTOR)) {
+      if (!(value > 0 && value <= Siltmark.MAX_SCALE_FACTOR)) {
         throw new TrivetException(
             SqlState.INVALID_PARAMETER_VALUE,
             "--scale-factor must be above 0 and at most 100000, not " + value);
@@ -135,11 +137,21 @@ final class BenchmarkCommand {
       name = "generate",
       description = "Only generate a workload's Parquet files, and print their directory.",
       footer = EXAMPLE + "generate --scale-factor 30")
-  void generateDataset(@Mixin SiltmarkOptions siltmark) throws IOException, SQLException {
+  void generateDataset(
+      @Mixin SiltmarkOptions siltmark,
+      @Option(
+              names = "--cache-directory",
+              paramLabel = "DIR",
+              description = "Where the files are kept. Default: ~/.cache/trivet.")
+          @Nullable Path cacheDirectory) {
     Workload workload = siltmark.createWorkload();
     spec.commandLine()
         .getOut()
-        .println(Dataset.prepare(workload, FileCache.DEFAULT_DIRECTORY).directory());
+        .println(
+            Dataset.prepare(
+                    workload,
+                    Objects.requireNonNullElse(cacheDirectory, FileCache.DEFAULT_DIRECTORY))
+                .prepareFiles());
   }
 
   @Command(

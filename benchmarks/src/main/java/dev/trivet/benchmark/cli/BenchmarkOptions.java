@@ -15,6 +15,7 @@ import dev.trivet.benchmark.ScaleResult;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.StorageReport;
 import dev.trivet.benchmark.Workload;
+import dev.trivet.benchmark.parts.PartPlan;
 import dev.trivet.benchmark.shapes.ShapeBenchmark;
 import dev.trivet.cluster.LocalCluster;
 import dev.trivet.cluster.Profile;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -130,12 +132,6 @@ final class BenchmarkOptions {
           "Where generated files and reference answers are kept. Default: ~/.cache/trivet.")
   Path cacheDirectory = FileCache.DEFAULT_DIRECTORY;
 
-  @Option(
-      names = "--sharded",
-      description =
-          "Use the data that load-shard has loaded, and its partial results as the reference. For queries and load.")
-  boolean isSharded;
-
   Profile readProfile() {
     return Profile.read(WorkloadDirectory.findProfile(profile));
   }
@@ -217,11 +213,8 @@ final class BenchmarkOptions {
         traffic.createOptions(
             readProfile().timeFactor(), warmupCount, runCount, getSessionSettings());
     validate();
-    if (isSharded && !options.adHocQueries().isEmpty()) {
-      throw new ParameterException(spec.commandLine(), "--sharded excludes --ad-hoc-directory");
-    }
     List<Workload.Query> queries = selectQueries(workload);
-    Dataset dataset = openDataset(workload);
+    Dataset dataset = Dataset.prepare(workload, cacheDirectory);
     LoadBenchmark benchmark =
         new LoadBenchmark(
             new NewSales(workload, dataset, traffic.getSalesSchedule()),
@@ -314,49 +307,38 @@ final class BenchmarkOptions {
     }
   }
 
-  /** Runs DuckDB before the cluster starts, so that they do not compete for memory. */
+  /**
+   * Runs DuckDB before the cluster starts, so that they do not compete for memory. The oracle needs
+   * little, and the cluster may already hold its results.
+   */
   private Dataset prepareDataset(Workload workload) throws IOException, SQLException {
     validate();
     readProfile();
     List<Workload.Query> queries = selectQueries(workload);
     long startNanos = System.nanoTime();
     getOutput().println("preparing data and reference answers in " + cacheDirectory);
-    Dataset dataset = openDataset(workload);
+    Dataset dataset = Dataset.prepare(workload, cacheDirectory);
     for (Workload.Query query : queries) {
-      dataset.getReferenceAnswer(query);
+      if (dataset.findOracle(query).isEmpty()) {
+        dataset.getReferenceAnswer(query);
+      }
     }
     printStep(startNanos, "prepared " + dataset.getName());
     return dataset;
   }
 
-  private Dataset openDataset(Workload workload) throws IOException, SQLException {
-    if (!isSharded) {
-      return Dataset.prepare(workload, cacheDirectory);
-    }
-    if (workload instanceof SiltmarkWorkload siltmark
-        && List.of("queries", "load").contains(spec.name())
-        && !comparesDuckDb
-        && !comparesParquet) {
-      return Dataset.openSharded(siltmark, cacheDirectory);
-    }
-    throw new ParameterException(
-        spec.commandLine(),
-        "--sharded needs the subcommand queries or load and the workload siltmark, and excludes --compare-duckdb and --compare-parquet");
-  }
-
   private void load(String clusterUrl, Dataset dataset, Consumer<Boolean> throttleSwitch)
-      throws SQLException {
+      throws IOException, SQLException {
     DatasetLoader loader = new DatasetLoader(clusterUrl, dataset, layout);
     List<Workload.Table> emptyTables = loader.createTables();
-    if (isSharded && !emptyTables.isEmpty()) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--sharded needs loaded tables, but %s is empty; run \"trivet benchmark load-shard\" first"
-              .formatted(emptyTables.getFirst().name()));
-    }
-    if (!emptyTables.isEmpty()) {
+    Optional<PartPlan> parts = PartPlan.findPlan(clusterUrl, dataset);
+    long startNanos = System.nanoTime();
+    if (parts.isPresent()) {
+      parts.get().fetchOracleResults();
+      printStep(startNanos, "checked the parts of load-parts, and merged their results");
+    } else if (!emptyTables.isEmpty()) {
       throttleSwitch.accept(false);
-      long startNanos = System.nanoTime();
+      startNanos = System.nanoTime();
       printStep(startNanos, "loaded " + loader.loadTables(emptyTables) + " rows");
     }
     throttleSwitch.accept(!disablesThrottles);

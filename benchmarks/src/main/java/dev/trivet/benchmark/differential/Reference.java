@@ -1,10 +1,10 @@
 package dev.trivet.benchmark.differential;
 
+import dev.trivet.benchmark.DuckDb;
+import dev.trivet.benchmark.Jdbc;
 import java.io.IOException;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.sql.Statement;
 
 /** A database whose answers count as right. */
 public interface Reference extends AutoCloseable {
@@ -24,12 +24,8 @@ public interface Reference extends AutoCloseable {
   default void close() throws IOException {}
 
   private static Connection connectToDuckDb() throws SQLException {
-    Connection connection = DriverManager.getConnection("jdbc:duckdb:");
-    try (Statement statement = connection.createStatement()) {
-      statement.execute(
-          "SET threads = 1; SET memory_limit = '1GB'; SET temp_directory = '';"
-              + " SET integer_division = true; SET default_null_order = 'postgres'");
-    }
+    Connection connection = DuckDb.openWithoutSpills(1_000_000_000);
+    Jdbc.execute(connection, "SET threads = 1");
     return connection;
   }
 }

@@ -81,7 +81,6 @@ public final class RecoveryBenchmark {
         queries.forEach(query -> client.runQuery(query, System.nanoTime()));
       }
       for (List<Arrival> window : windows) {
-        client.prepareLoads(window);
         baselines.add(client.sendArrivals(window, options.timeFactor).outcomes());
       }
     }
@@ -120,14 +119,12 @@ public final class RecoveryBenchmark {
   public static boolean verifyAnswers(List<Outcome> outcomes, NewSales newSales, PrintWriter output)
       throws IOException, SQLException {
     int failureCount = 0;
-    int loadCount = outcomes.stream().mapToInt(Outcome::maxLoadCount).max().orElse(0);
-    try (SnapshotReference reference = new SnapshotReference(newSales, loadCount)) {
-      for (Outcome outcome : outcomes) {
-        Optional<String> failure = reference.findFailure(outcome);
-        if (failure.isPresent()) {
-          failureCount++;
-          output.printf("%s failed: %s%n", outcome.query().name(), failure.get());
-        }
+    SnapshotReference reference = new SnapshotReference(newSales);
+    for (Outcome outcome : outcomes) {
+      Optional<String> failure = reference.findFailure(outcome);
+      if (failure.isPresent()) {
+        failureCount++;
+        output.printf("%s failed: %s%n", outcome.query().name(), failure.get());
       }
     }
     output.printf("%d of %d answers are exact%n", outcomes.size() - failureCount, outcomes.size());

@@ -76,7 +76,6 @@ final class RecoveryTrials {
             ? findLeaderId()
             : localWorkers.get(random.nextInt(localWorkers.size())).getNodeId();
     try (TrafficClient client = connectClient(getUrlWithout(nodeId))) {
-      client.prepareLoads(arrivals);
       CompletableFuture<TrafficClient.Results> results =
           Futures.supplyAsync(() -> client.sendArrivals(arrivals, options.timeFactor()));
       clock.sleep(Duration.ofNanos((long) (faultSeconds * 1e9)));

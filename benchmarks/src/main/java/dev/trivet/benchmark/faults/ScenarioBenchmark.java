@@ -96,7 +96,6 @@ public final class ScenarioBenchmark {
       List<Outcome> outcomes = new ArrayList<>();
       // The first stream is slower than later ones, which would hide the cost of a failure.
       outcomes.addAll(client.sendArrivals(arrivals, options.timeFactor()).outcomes());
-      client.prepareLoads(arrivals);
       List<Outcome> baseline = client.sendArrivals(arrivals, options.timeFactor()).outcomes();
       printWaits("healthy", baseline, baseline);
       outcomes.addAll(baseline);
@@ -105,7 +104,6 @@ public final class ScenarioBenchmark {
         if (index > 0) {
           warmUp(client); // The workers that the previous scenario killed have cold JVMs.
         }
-        client.prepareLoads(arrivals);
         try (var injector = new ScenarioInjector(cluster, connection, scenario, random)) {
           outcomes.addAll(runScenario(scenario, injector, client, baseline));
         }
@@ -118,7 +116,6 @@ public final class ScenarioBenchmark {
     for (int pass = 0; pass < options.warmupCount(); pass++) {
       queries.forEach(query -> client.runQuery(query, System.nanoTime()));
     }
-    client.prepareLoads(arrivals);
   }
 
   private List<Outcome> runScenario(

@@ -1,1 +1,0 @@
-FROM partials ORDER BY loss DESC, receipt_code, line_number LIMIT 1000
