@@ -139,6 +139,35 @@ public record Table(
     return Objects.requireNonNullElse(properties.constraints(), TableConstraints.NONE);
   }
 
+  /**
+   * Returns the keys that hold in the snapshot of every statement, also with its transaction's own
+   * rows. A table with a negative id has none: it stands for past or unvalidated rows.
+   */
+  public List<Constraint> listGuaranteedKeys() {
+    return getConstraints().entries().stream()
+        .filter(
+            key ->
+                id > 0
+                    && key.isUniqueKey()
+                    && key.isEnforced()
+                    && key.timing() != Constraint.Timing.INITIALLY_DEFERRED)
+        .toList();
+  }
+
+  /** Returns the primary key if a query that groups by it may read the other columns. */
+  public Optional<Constraint> findGroupingKey() {
+    return listGuaranteedKeys().stream()
+        .filter(
+            key ->
+                key.kind() == Constraint.Kind.PRIMARY_KEY
+                    && key.timing() == Constraint.Timing.NOT_DEFERRABLE)
+        .findAny();
+  }
+
+  public List<Integer> findColumnIndexes(Constraint constraint) {
+    return constraint.columnNames().stream().map(getColumnNames()::indexOf).toList();
+  }
+
   /** Returns what identifies these rows and this definition, also after a restore. */
   public TableWatermark getOriginalWatermark() {
     return origin == null

@@ -173,6 +173,7 @@ class StoredClusterTest extends ClusterFixture {
         assertThat(countPastRows(connection, "satisfied", "before_deletion")).isEqualTo(5);
         Jdbc.execute(connection, "UNDROP TABLE dropped");
         assertThat(queryRows(connection, "TABLE dropped")).containsExactly("1", "1");
+        assertValidatesStoredKeys(connection);
       }
     }
   }
@@ -197,6 +198,7 @@ class StoredClusterTest extends ClusterFixture {
     try (Connection connection = cluster.connect()) {
       assertStoredKeys(connection, "keys_in_snapshot");
       assertStoredKeys(connection, "keys_in_log");
+      assertValidatesStoredKeys(connection);
     }
   }
 
@@ -389,6 +391,16 @@ class StoredClusterTest extends ClusterFixture {
     assertThat(queryRows(connection, "TABLE all_types_source EXCEPT ALL TABLE all_types"))
         .isEmpty();
     assertThat(countRows(connection, "all_types")).isEqualTo(4);
+  }
+
+  /** A stored key accepts duplicates until it is validated, which its rows must pass. */
+  private static void assertValidatesStoredKeys(Connection connection) throws SQLException {
+    SqlClient client = new SqlClient(connection);
+    client.execute("INSERT INTO violated VALUES (2, 'c', 0)");
+    client.assertError("ALTER TABLE violated VALIDATE CONSTRAINT violated_pkey", "23505");
+    client.execute("ALTER TABLE satisfied VALIDATE CONSTRAINT satisfied_pkey");
+    client.assertError("INSERT INTO satisfied VALUES ('west', 2)", "23505", "(id)=(2)");
+    client.execute("INSERT INTO satisfied VALUES ('west', 5, 'a')");
   }
 
   /** Checks what {@code objects.sql} has left in one schema, apart from retained rows. */

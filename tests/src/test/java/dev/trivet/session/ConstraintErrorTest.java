@@ -141,6 +141,13 @@ class ConstraintErrorTest extends SqlClientTestBase {
         ALTER TABLE opted_out VALIDATE CONSTRAINT opted_out_pkey, ALTER CONSTRAINT opted_out_v_check ENFORCED""");
     client.assertRows(stateQuery, "t|t|PRIMARY KEY (id)", "t|t|CHECK (v > 0)");
     client.assertError("INSERT INTO opted_out VALUES (2, 1)", "23505");
+    client.assertError("SELECT v FROM opted_out FOR SYSTEM_TIME AS OF now() GROUP BY id", "42803");
+    client.assertError(
+        """
+        CREATE MATERIALIZED VIEW opted_groups AS SELECT v FROM opted_out GROUP BY id;
+        ALTER TABLE opted_out ALTER CONSTRAINT opted_out_pkey NOT ENFORCED""",
+        "2BP01",
+        "opted_groups");
     client.assertError(
         """
         ALTER TABLE opted_out ALTER CONSTRAINT opted_out_pkey NOT ENFORCED; INSERT INTO opted_out VALUES (2, 1);

@@ -124,8 +124,10 @@ public final class TableAlteration {
       case Alteration.SetDistribution set ->
           setLayout(TableDefinitions.redistribute(table, set.placement()));
       case Alteration.AddConstraint add -> addConstraint(add.constraint());
-      case Alteration.DropConstraint drop -> setConstraints(editor.dropConstraint(drop));
-      case Alteration.SetEnforced set -> setConstraints(editor.setEnforced(set));
+      case Alteration.DropConstraint drop ->
+          relaxConstraints(editor.dropConstraint(drop), drop.cascade());
+      case Alteration.SetEnforced set ->
+          relaxConstraints(editor.setEnforced(set), /* cascade= */ false);
       case Alteration.RenameConstraint rename -> setConstraints(editor.renameConstraint(rename));
     }
   }
@@ -179,6 +181,43 @@ public final class TableAlteration {
     setConstraints(new ConstraintEditor(context, getTable()).addConstraint(constraint));
     if (constraint.kind() == Constraint.Kind.PRIMARY_KEY) {
       constraint.columnNames().forEach(name -> setNotNull(name, true));
+    }
+  }
+
+  /** A view that groups by the primary key may read other columns, and then depends on the key. */
+  private void relaxConstraints(TableConstraints constraints, boolean cascade) {
+    Table table = getTable();
+    DefinitionContext before = context;
+    setConstraints(constraints);
+    if (table.findGroupingKey().isPresent() && getTable().findGroupingKey().isEmpty()) {
+      List<View> dependents =
+          findReaders(table).stream()
+              .filter(
+                  view ->
+                      context.findViewTypes(view).isEmpty()
+                          && before.findViewTypes(view).isPresent())
+              .toList();
+      dropReaders(dependents, cascade, "drop or stop enforcing the primary key of", table);
+    }
+  }
+
+  /** Throws unless {@code cascade}, with {@code action} in the message. */
+  private void dropReaders(List<View> views, boolean cascade, String action, Table table) {
+    for (View view : views) {
+      if (!cascade) {
+        throw createViewError(action, table, view);
+      }
+      flushChanges();
+      context
+          .getSnapshot()
+          .getState()
+          .findRelation(view.id())
+          .ifPresent(
+              reader ->
+                  transaction
+                      .getObjectChanges()
+                      .dropRelations(List.of(reader), true)
+                      .forEach(this::applyChange));
     }
   }
 
@@ -298,22 +337,7 @@ public final class TableAlteration {
         textEdits.add(new ObjectEdit.SetQueryText(getReader(view).id(), sql.get()));
       }
     }
-    for (View view : affected) {
-      if (!drop.cascade()) {
-        throw createViewError("drop column \"%s\" of".formatted(drop.name()), table, view);
-      }
-      flushChanges();
-      context
-          .getSnapshot()
-          .getState()
-          .findRelation(view.id())
-          .ifPresent(
-              reader ->
-                  transaction
-                      .getObjectChanges()
-                      .dropRelations(List.of(reader), true)
-                      .forEach(this::applyChange));
-    }
+    dropReaders(affected, drop.cascade(), "drop column \"%s\" of".formatted(drop.name()), table);
     stageChange(new Change.DropColumn(tableId, index));
     TableConstraints constraints = getTable().getConstraints();
     setConstraints(

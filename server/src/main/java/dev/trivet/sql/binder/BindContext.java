@@ -48,6 +48,7 @@ final class BindContext {
   private final List<Column> references = new ArrayList<>();
   private final List<RelationUse> relationUses = new ArrayList<>();
   private final List<NameBinding> nameBindings = new ArrayList<>();
+  private final List<PrimaryKeyScan> primaryKeyScans = new ArrayList<>();
   private BiFunction<Table, Relation, Relation> tableEditor = (_, relation) -> relation;
   private BiConsumer<FromItem.Aliased, List<Column>> aliasListener = (_, _) -> {};
   private @Nullable View currentView;
@@ -127,6 +128,11 @@ final class BindContext {
   /** Returns the modifiable list of the relation names bound so far, also those in views. */
   List<NameBinding> getNameBindings() {
     return nameBindings;
+  }
+
+  /** Returns the modifiable stack of the scans in the FROM clauses that are being bound. */
+  List<PrimaryKeyScan> getPrimaryKeyScans() {
+    return primaryKeyScans;
   }
 
   /** Returns the modifiable element types of the results of {@code array_agg}. */

@@ -150,6 +150,7 @@ final class RelationBinder {
 
   private Relation bindTable(Table table) {
     Relation rows = bindScan(table, table.layout());
+    PrimaryKeyScan.findScan(table, rows.columns()).ifPresent(context.getPrimaryKeyScans()::add);
     return context.editTable(
         table, rows.selectFirstColumns(getVisibleCount(table, rows.columns().size())));
   }

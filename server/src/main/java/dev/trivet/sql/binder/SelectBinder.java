@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class SelectBinder {
   private final BindContext context;
   private final SelectBlock block;
   private final Source source;
+  private final List<PrimaryKeyScan> primaryKeyScans;
   private final Scope scope;
   private final BlockCalls calls;
   private final PlanBuilder builder;
@@ -42,7 +45,12 @@ final class SelectBinder {
   SelectBinder(BindContext context, SelectBlock block, Scope outer) {
     this.context = context;
     this.block = block;
+    List<PrimaryKeyScan> openScans = context.getPrimaryKeyScans();
+    int outerScanCount = openScans.size();
     this.source = new FromBinder(context, outer).bindFiltered(block.from(), block.where());
+    List<PrimaryKeyScan> ownScans = openScans.subList(outerScanCount, openScans.size());
+    this.primaryKeyScans = List.copyOf(ownScans);
+    ownScans.clear();
     this.scope =
         outer.nest(source.namespace()).markUnreachableIf(context.isEmptyCatalogPlan(source.plan()));
     this.calls = BlockCalls.create(block.windows());
@@ -115,8 +123,17 @@ final class SelectBinder {
     if (!keys.stream().distinct().allMatch(list.getValues()::contains)) {
       context.getTyping().getBarriers().addBlockWithHiddenKey(block);
     }
+    List<Expression> outputs =
+        Stream.of(list.getValues(), keys, List.of(having))
+            .flatMap(List::stream)
+            .collect(Collectors.toCollection(ArrayList::new));
+    calls.windows().keySet().forEach(window -> outputs.addAll(window.getOperands()));
     UnaryOperator<Expression> rewriter =
-        isGrouped ? addGrouping(groupingSets) : UnaryOperator.identity();
+        isGrouped
+            ? addGrouping(
+                PrimaryKeyScan.addDependentKeys(
+                    groupingSets, primaryKeyScans, outputs, context.getPlans()))
+            : UnaryOperator.identity();
     builder.addFilter(rewriter.apply(having));
     WindowPlanner.addWindows(builder, calls.windows(), rewriter, getInputOrder(builder.getPlan()));
     Relation rows = addOutputs(list, order, distinctKeys, rewriter);
