@@ -42,7 +42,11 @@ public record StringPattern(List<Bytes> alphabets, Bytes lengths) {
       ByteStringVector strings, int startRow, int endRow, boolean[] hasByte, boolean[] hasLength) {
     byte[] data = strings.data();
     boolean[] nulls = strings.nulls();
-    for (int row = startRow; row < endRow; row++) {
+    int firstRow =
+        strings instanceof BytesVector flat && nulls == null
+            ? addEqualLengths(flat, startRow, endRow, hasByte, hasLength)
+            : startRow;
+    for (int row = firstRow; row < endRow; row++) {
       if (nulls != null && nulls[row]) {
         continue;
       }
@@ -52,7 +56,9 @@ public record StringPattern(List<Bytes> alphabets, Bytes lengths) {
         return null;
       }
       hasLength[length] = true;
-      flagBytes(data, start, length, hasByte);
+      for (int position = 0; position < length; position++) {
+        hasByte[position * BYTE_VALUE_COUNT + Byte.toUnsignedInt(data[start + position])] = true;
+      }
     }
     Bytes lengths = listBytes(hasLength, 0);
     return create(
@@ -61,19 +67,32 @@ public record StringPattern(List<Bytes> alphabets, Bytes lengths) {
         lengths);
   }
 
-  /** Takes four bytes in each step, because the compiler's loops start slowly. */
-  private static void flagBytes(byte[] data, int start, int length, boolean[] hasByte) {
-    int offset = start;
-    int index = 0;
-    for (; offset + 4 <= start + length; offset += 4, index += 4 * BYTE_VALUE_COUNT) {
-      hasByte[index + (data[offset] & 0xFF)] = true;
-      hasByte[index + BYTE_VALUE_COUNT + (data[offset + 1] & 0xFF)] = true;
-      hasByte[index + 2 * BYTE_VALUE_COUNT + (data[offset + 2] & 0xFF)] = true;
-      hasByte[index + 3 * BYTE_VALUE_COUNT + (data[offset + 3] & 0xFF)] = true;
+  /**
+   * Flags the leading rows that have one length, and returns the first other row. It takes a
+   * position at a time, and skips those that already have every byte, as most of a UUID's do.
+   */
+  private static int addEqualLengths(
+      BytesVector strings, int startRow, int endRow, boolean[] hasByte, boolean[] hasLength) {
+    int[] offsets = strings.offsets();
+    int length = startRow == endRow ? 0 : offsets[startRow + 1] - offsets[startRow];
+    if (length == 0 || length > MAX_LENGTH) {
+      return startRow;
     }
-    for (; offset < start + length; offset++, index += BYTE_VALUE_COUNT) {
-      hasByte[index + (data[offset] & 0xFF)] = true;
+    int row = startRow;
+    while (row < endRow && offsets[row + 1] - offsets[row] == length) {
+      row++;
     }
+    hasLength[length] = true;
+    byte[] data = strings.data();
+    for (int position = 0; position < length; position++) {
+      int index = position * BYTE_VALUE_COUNT;
+      if (listBytes(hasByte, index).data().length < BYTE_VALUE_COUNT) {
+        for (int offset = offsets[startRow] + position; offset < offsets[row]; offset += length) {
+          hasByte[index + Byte.toUnsignedInt(data[offset])] = true;
+        }
+      }
+    }
+    return row;
   }
 
   /** Returns the approximate heap size. */

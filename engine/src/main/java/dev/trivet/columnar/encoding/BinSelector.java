@@ -25,6 +25,9 @@ final class BinSelector {
   private static final int MIN_SPLIT_COUNT = 4;
   private static final int MIN_SPLIT_BITS_PER_STATE_ROW = 4;
 
+  /** An evenly filled range with a smaller share of the rows is not split. */
+  private static final int MIN_ROWS_PER_EVEN_BIN_ROW = 256;
+
   /** Replicas must choose alike, which needs StrictMath, and that is too slow for every bin. */
   private static final double[] LOGS =
       IntStream.range(0, 4096).mapToDouble(StrictMath::log).toArray();
@@ -134,7 +137,8 @@ final class BinSelector {
   private boolean maySplitGain(int start, int end) {
     int rowCount = histogram.countRows(start, end);
     return rowCount >= MIN_SPLIT_COUNT
-        && (double) rowCount * getWidth(start, end) > MIN_SPLIT_BITS_PER_STATE_ROW * rowsPerState;
+        && (double) rowCount * getWidth(start, end) > MIN_SPLIT_BITS_PER_STATE_ROW * rowsPerState
+        && (rowCount > count / MIN_ROWS_PER_EVEN_BIN_ROW || !histogram.isFilledEvenly(start, end));
   }
 
   /** Returns the first cell whose value has the highest bit in which the range differs. */

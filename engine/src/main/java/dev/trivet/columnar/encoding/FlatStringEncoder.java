@@ -2,6 +2,7 @@ package dev.trivet.columnar.encoding;
 
 import dev.trivet.columnar.BytesVector;
 import io.airlift.compress.v3.zstd.ZstdJavaCompressor;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +12,14 @@ final class FlatStringEncoder implements PageEncoder {
   static final int MIN_COMPRESSED_BYTES = 192;
   private static final int MIN_ZSTD_AVERAGE_LENGTH = 14;
   private static final int ZSTD_TRIAL_BYTES = 32 << 10;
+  private static final int SAMPLE_BYTES = 64 << 10;
+  private static final int SAMPLE_BLOCK_BYTES = 512;
   private static final double REQUIRED_SIZE_RATIO = 0.85;
 
   private final LongEncoder lengthEncoder;
   private final BytesVector strings;
   private final int rowCount;
   private final int pageRowCount;
-  private final int[] byteCounts = new int[StringCompression.BYTE_SYMBOL_COUNT];
   private final int byteCount;
   private final StringCompression compression;
   private double sizeRatio = 1;
@@ -34,12 +36,7 @@ final class FlatStringEncoder implements PageEncoder {
     }
     lengthEncoder =
         new LongEncoder(PagedLongs.of(lengths, strings.nulls(), rowCount, pageRowCount), sorter);
-    byte[] data = strings.data();
-    int end = strings.offsets()[rowCount];
-    for (int i = strings.offsets()[0]; i < end; i++) {
-      byteCounts[Byte.toUnsignedInt(data[i])]++;
-    }
-    byteCount = end - strings.offsets()[0];
+    byteCount = strings.offsets()[rowCount] - strings.offsets()[0];
     compression = selectCompression();
   }
 
@@ -57,7 +54,7 @@ final class FlatStringEncoder implements PageEncoder {
     lengthEncoder.writeModel(output);
     output.writeByte(compression.ordinal());
     if (compression == StringCompression.ENTROPY) {
-      SymbolWeights weights = SymbolWeights.fromCounts(byteCounts);
+      SymbolWeights weights = SymbolWeights.fromCounts(countBytes(1));
       weights.write(output);
       byteEncoder = new SymbolEncoder(weights);
     }
@@ -82,9 +79,11 @@ final class FlatStringEncoder implements PageEncoder {
     if (byteCount < MIN_COMPRESSED_BYTES) {
       return StringCompression.NONE;
     }
+    int[] byteCounts = countBytes(Math.ceilDiv(byteCount, SAMPLE_BYTES));
+    int sampleBytes = Arrays.stream(byteCounts).sum();
     double entropyRatio = 0;
     for (int count : byteCounts) {
-      double share = (double) count / byteCount;
+      double share = (double) count / sampleBytes;
       entropyRatio -=
           count == 0 ? 0 : share * StrictMath.log(share) / StrictMath.log(byteCounts.length);
     }
@@ -99,6 +98,20 @@ final class FlatStringEncoder implements PageEncoder {
     }
     sizeRatio = entropyRatio < REQUIRED_SIZE_RATIO ? entropyRatio : 1;
     return sizeRatio < 1 ? StringCompression.ENTROPY : StringCompression.NONE;
+  }
+
+  /** Counts the bytes of one in {@code blockStride} blocks. */
+  private int[] countBytes(int blockStride) {
+    int[] counts = new int[StringCompression.BYTE_SYMBOL_COUNT];
+    byte[] data = strings.data();
+    int end = strings.offsets()[rowCount];
+    for (int start = strings.offsets()[0]; start < end; start += blockStride * SAMPLE_BLOCK_BYTES) {
+      int blockEnd = Math.min(end, start + SAMPLE_BLOCK_BYTES);
+      for (int i = start; i < blockEnd; i++) {
+        counts[Byte.toUnsignedInt(data[i])]++;
+      }
+    }
+    return counts;
   }
 
   private void writeSymbols(SymbolEncoder encoder, int start, int end, ByteOutput output) {

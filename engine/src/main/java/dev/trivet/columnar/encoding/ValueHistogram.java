@@ -68,6 +68,15 @@ final class ValueHistogram {
     return starts[end] - starts[start];
   }
 
+  /**
+   * Returns whether the cells from {@code start} up to {@code end} are wide ranges with few gaps.
+   */
+  boolean isFilledEvenly(int start, int end) {
+    return !isExact()
+        && (maximums[start] - minimums[start]) >>> (slotShift - 2) > 0
+        && (maximums[end - 1] - minimums[start]) >>> slotShift <= (end - start) * 5L / 4;
+  }
+
   long getMinimum(int cell) {
     return minimums[cell];
   }

@@ -16,6 +16,7 @@ import dev.trivet.io.network.Transport;
 import dev.trivet.storage.file.BackgroundAccounts;
 import dev.trivet.storage.statistics.StatisticsCollector;
 import dev.trivet.storage.write.BucketPartitioner.Partitions;
+import dev.trivet.storage.write.StagingBuffer.GroupedRows;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ public final class LoadWriter implements BatchSink {
   private final Map<String, ReplicaSender> senders = new HashMap<>();
   private final BucketPartitioner partitioner;
   private final StatisticsCollector statistics;
-  private final RowBuffer buffer;
+  private final StagingBuffer buffer;
   private final StagingEncoder encoder;
   private final long[] bucketRowCounts;
   private final Senders owner = new Senders();
@@ -70,6 +71,7 @@ public final class LoadWriter implements BatchSink {
   private Predicate<String> tryAbandonWorker = _ -> false;
   private Predicate<String> tryAbandonSilentWorker = _ -> false;
   private int batchCount;
+  private long stagedBytes;
   private boolean isFinished;
   private boolean namesUnreachableWorkers = true;
   private boolean limitsRowBytes = true;
@@ -82,7 +84,7 @@ public final class LoadWriter implements BatchSink {
     types = target.layout().getTypes();
     partitioner = new BucketPartitioner(target);
     statistics = new StatisticsCollector(types);
-    buffer = new RowBuffer(types, 0);
+    buffer = new StagingBuffer(types, 0);
     encoder = new StagingEncoder(target.layout());
     bucketRowCounts = new long[target.replicaMap().getBucketCount()];
     fallbacks = new FallbackRouter(target.replicaMap(), owner::openSender, owner::createSender);
@@ -204,6 +206,11 @@ public final class LoadWriter implements BatchSink {
     isFinished = true;
   }
 
+  /** Returns the size of the batches so far, on all replicas together. */
+  public long getStagedBytes() {
+    return stagedBytes;
+  }
+
   public WriteSummary getSummary() {
     if (!isFinished) {
       throw new IllegalStateException("the writer of load " + target.loadId() + " is not finished");
@@ -228,12 +235,15 @@ public final class LoadWriter implements BatchSink {
     Batch unsorted = buffer.buildBatch();
     Partitions partitions = partitioner.partition(unsorted);
     statistics.add(unsorted, partitions.keyHashes());
-    int[] starts = buffer.groupRows(partitions.buckets(), bucketRowCounts.length);
-    Batch batch = buffer.buildBatch();
+    GroupedRows grouped = buffer.groupRows(partitions.buckets(), bucketRowCounts.length);
+    int[] starts = grouped.starts();
     for (int i = 0; i < bucketRowCounts.length; i++) {
       int bucket = i;
       encoder.encodeRange(
-          batch, starts[i], starts[i + 1], (summary, bytes) -> sendBatch(bucket, summary, bytes));
+          grouped.rows(),
+          starts[i],
+          starts[i + 1],
+          (summary, bytes) -> sendBatch(bucket, summary, bytes));
     }
     listSenders().forEach(ReplicaSender::flush);
     buffer.clear();
@@ -251,6 +261,7 @@ public final class LoadWriter implements BatchSink {
     BatchEntry entry = new BatchEntry(bucket, batchCount, summary, bytes);
     for (String nodeId : target.replicaMap().getReplicas(bucket)) {
       owner.openSender(nodeId).addBatch(entry);
+      stagedBytes += bytes.length;
     }
     bucketRowCounts[bucket] += summary.rowCount();
   }

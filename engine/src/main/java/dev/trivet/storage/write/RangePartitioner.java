@@ -5,6 +5,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.storage.format.SortKeys;
 import dev.trivet.storage.table.TableLayout;
+import dev.trivet.storage.write.StagingBuffer.GroupedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,11 +61,11 @@ record RangePartitioner(TableLayout layout, long[][] splitters) {
   /** Returns the rows of {@code batches}, in BatchCodec's form, as new batches for each range. */
   List<List<StagedBatch>> partitionRows(List<byte[]> batches) {
     List<DataType> types = layout.getTypes();
-    RowBuffer buffer =
-        new RowBuffer(types, batches.stream().mapToInt(BatchCodec::getRowCount).sum());
+    StagingBuffer buffer =
+        new StagingBuffer(types, batches.stream().mapToInt(BatchCodec::getRowCount).sum());
     batches.forEach(bytes -> buffer.appendRows(BatchCodec.decode(types, bytes)));
-    int[] starts = buffer.groupRows(findRanges(buffer.buildBatch()), splitters.length + 1);
-    Batch rows = buffer.buildBatch();
+    GroupedRows grouped = buffer.groupRows(findRanges(buffer.buildBatch()), splitters.length + 1);
+    int[] starts = grouped.starts();
     StagingEncoder encoder = new StagingEncoder(layout);
     List<List<StagedBatch>> ranges = createRanges();
     // With the range as its writer, a batch is spilled beside the others of its range.
@@ -72,7 +73,7 @@ record RangePartitioner(TableLayout layout, long[][] splitters) {
         .forEach(
             range ->
                 encoder.encodeRange(
-                    rows,
+                    grouped.rows(),
                     starts[range],
                     starts[range + 1],
                     (summary, bytes) ->

@@ -20,13 +20,13 @@ final class StagingEncoder {
 
   private final List<DataType> types;
   private final int[] sortColumns;
-  private final BatchSlicer slicer;
+  private final StagingSlicer slicer;
   private final ByteOutput output = new ByteOutput();
 
   StagingEncoder(TableLayout layout) {
     types = layout.getTypes();
     sortColumns = SortKeys.findColumns(layout);
-    slicer = new BatchSlicer(types.size());
+    slicer = new StagingSlicer(types.size());
   }
 
   /**
@@ -46,7 +46,7 @@ final class StagingEncoder {
   private boolean tryEncodeBatch(
       Batch batch, int start, int end, BiConsumer<BatchSummary, byte[]> consumer) {
     int rowCount = end - start;
-    if (rowCount > 1 && BatchSlicer.countStringBytes(batch, start, end) > MAX_BATCH_BYTES) {
+    if (rowCount > 1 && StagingSlicer.countStringBytes(batch, start, end) > MAX_BATCH_BYTES) {
       return false;
     }
     Batch rows = slicer.sliceRows(batch, start, end);

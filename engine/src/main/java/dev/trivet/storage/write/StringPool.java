@@ -4,16 +4,18 @@ import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.BytesVector;
 import dev.trivet.columnar.BytesVectorBuilder;
 import dev.trivet.columnar.Dictionary;
+import dev.trivet.columnar.DictionaryVector;
+import dev.trivet.columnar.HeapAccount;
 import dev.trivet.columnar.encoding.DictionaryBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The strings of one column of a {@link RowBuffer}. While they are few, equal ones share a code.
- * After that, each row has its own. NULL has the code of an empty string.
+ * The strings of one column of a {@link StagingBuffer}. While they are few, equal ones share a
+ * code. After that, each row has its own. NULL has the code of an empty string.
  */
 final class StringPool {
   /** The size of a pool in which equal strings share a code. */
-  static final int MAX_DISTINCT_COUNT = 512;
+  private static final int MAX_DISTINCT_COUNT = 512;
 
   private static final int MAX_DISTINCT_BYTES = 64 << 10;
 
@@ -23,6 +25,16 @@ final class StringPool {
   private @Nullable DictionaryBuilder distinct;
 
   private boolean isFull;
+  private byte[] scatteredData = {};
+  private int[] scatteredOffsets = {};
+
+  /** Returns whether the rows as flat strings would be no larger than this pool. */
+  boolean isMostlyDistinct(long[] codes, int rowCount) {
+    return isFull
+        && StagingSlicer.countEntryBytes(
+                new DictionaryVector(codes, buildDictionary(), null), 0, rowCount)
+            <= getUsedBytes();
+  }
 
   long getUsedBytes() {
     return entries.getStringBytes() + (long) entries.getRowCount() * Integer.BYTES;
@@ -60,6 +72,41 @@ final class StringPool {
 
   Dictionary buildDictionary() {
     return new Dictionary(entries.build(), entries.getRowCount());
+  }
+
+  /**
+   * Returns the string of each {@code codes[row]} at {@code destinations[row]}, until the next
+   * call.
+   */
+  BytesVector scatterStrings(long[] codes, int[] destinations, boolean @Nullable [] nulls) {
+    int rowCount = destinations.length;
+    BytesVector source = entries.build();
+    int[] sourceOffsets = source.offsets();
+    if (scatteredOffsets.length <= rowCount) {
+      scatteredOffsets = new int[rowCount + rowCount / 8 + 1];
+    }
+    int[] offsets = scatteredOffsets;
+    for (int row = 0; row < rowCount; row++) {
+      int code = (int) codes[row];
+      offsets[destinations[row] + 1] = sourceOffsets[code + 1] - sourceOffsets[code];
+    }
+    for (int row = 0; row < rowCount; row++) {
+      offsets[row + 1] += offsets[row];
+    }
+    if (scatteredData.length < offsets[rowCount]) {
+      scatteredData = HeapAccount.allocateBytes(offsets[rowCount] + offsets[rowCount] / 8);
+    }
+    byte[] sourceData = source.data();
+    for (int row = 0; row < rowCount; row++) {
+      int code = (int) codes[row];
+      System.arraycopy(
+          sourceData,
+          sourceOffsets[code],
+          scatteredData,
+          offsets[destinations[row]],
+          sourceOffsets[code + 1] - sourceOffsets[code]);
+    }
+    return new BytesVector(scatteredData, offsets, nulls);
   }
 
   void clear() {

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Copies some rows of a large batch, and gives repetitive strings a dictionary of their own. */
-final class BatchSlicer {
+final class StagingSlicer {
   private static final int MIN_ROWS_PER_DICTIONARY_ENTRY = 8;
 
   private static final boolean[] NO_NULLS = new boolean[AppendRows.MAX_BATCH_ROW_COUNT];
@@ -21,7 +21,7 @@ final class BatchSlicer {
   private final @Nullable BytesVectorBuilder[] builders;
   private int savedBytes;
 
-  BatchSlicer(int columnCount) {
+  StagingSlicer(int columnCount) {
     values = new long[columnCount][0];
     builders = new BytesVectorBuilder[columnCount];
   }
@@ -59,7 +59,7 @@ final class BatchSlicer {
     return savedBytes;
   }
 
-  private static long countEntryBytes(DictionaryVector coded, int start, int end) {
+  static long countEntryBytes(DictionaryVector coded, int start, int end) {
     int[] offsets = coded.dictionary().entries().offsets();
     long[] codes = coded.codes();
     long bytes = 0;
@@ -87,19 +87,21 @@ final class BatchSlicer {
 
   private ByteStringVector sliceStrings(int column, ByteStringVector strings, int start, int end) {
     int rowCount = end - start;
+    boolean[] nulls = sliceNulls(strings, start, end);
     ByteStringVector slice =
-        strings instanceof DictionaryVector coded
-                && coded.dictionary().size() <= StringPool.MAX_DISTINCT_COUNT
-            ? new DictionaryVector(
-                sliceLongs(column, coded.codes(), start, end),
-                coded.dictionary(),
-                sliceNulls(coded, start, end))
-            : copyStrings(column, strings, start, end);
+        switch (strings) {
+          case BytesVector flat ->
+              new BytesVector(
+                  flat.data(), Arrays.copyOfRange(flat.offsets(), start, end + 1), nulls);
+          case DictionaryVector source ->
+              new DictionaryVector(
+                  sliceLongs(column, source.codes(), start, end), source.dictionary(), nulls);
+        };
     DictionaryVector coded =
         DictionaryBuilder.encodeStrings(
             slice, rowCount, rowCount / MIN_ROWS_PER_DICTIONARY_ENTRY, Integer.MAX_VALUE);
     if (coded == null) {
-      return slice instanceof BytesVector ? slice : copyStrings(column, slice, 0, rowCount);
+      return slice instanceof BytesVector ? slice : copyStrings(column, slice, rowCount);
     }
     savedBytes +=
         (int) countEntryBytes(coded, 0, rowCount)
@@ -107,14 +109,14 @@ final class BatchSlicer {
     return coded;
   }
 
-  private BytesVector copyStrings(int column, ByteStringVector strings, int start, int end) {
+  private BytesVector copyStrings(int column, ByteStringVector strings, int rowCount) {
     BytesVectorBuilder builder = builders[column];
     if (builder == null) {
       builder = new BytesVectorBuilder();
       builders[column] = builder;
     }
     builder.clear();
-    builder.appendRange(strings, start, end);
+    builder.appendRange(strings, 0, rowCount);
     return builder.build();
   }
 }

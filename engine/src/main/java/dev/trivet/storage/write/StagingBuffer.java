@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Collects many rows and groups them, by bucket or by key range. Every column is an array of longs:
- * a string is its code in a {@link StringPool}, so that its bytes never move.
+ * a string is its code in a {@link StringPool}.
  */
-final class RowBuffer {
+final class StagingBuffer {
+  /**
+   * Rows in the order of their groups. {@code starts} has each group's first row, and then the row
+   * count.
+   */
+  record GroupedRows(Batch rows, int[] starts) {}
+
   private final long[][] values;
 
   /** Empty for a column that has had no NULL flags since {@link #clear}. */
@@ -25,7 +31,7 @@ final class RowBuffer {
   private int capacity;
   private int rowCount;
 
-  RowBuffer(List<DataType> types, int initialCapacity) {
+  StagingBuffer(List<DataType> types, int initialCapacity) {
     capacity = initialCapacity;
     values = new long[types.size()][capacity];
     nulls = new boolean[types.size()][0];
@@ -90,11 +96,10 @@ final class RowBuffer {
   /**
    * Sorts the rows stably by {@code groups[row]}, and overwrites that array. It reads each column
    * sequentially and writes to one position for each group, which stays in the CPU cache; gathering
-   * each group's rows would miss the cache for nearly every value.
-   *
-   * @return each group's first position, and then the row count
+   * each group's rows would miss the cache for nearly every value. The buffer must be cleared
+   * before its next use.
    */
-  int[] groupRows(int[] groups, int groupCount) {
+  GroupedRows groupRows(int[] groups, int groupCount) {
     int[] starts = new int[groupCount + 1];
     for (int group : groups) {
       starts[group + 1]++;
@@ -106,16 +111,9 @@ final class RowBuffer {
     for (int row = 0; row < groups.length; row++) {
       groups[row] = positions[groups[row]]++;
     }
-    for (int column = 0; column < values.length; column++) {
-      long[] output = spareValues.length < capacity ? new long[capacity] : spareValues;
-      spareValues = values[column];
-      values[column] = output;
-      scatterValues(spareValues, groups, output);
-      if (nulls[column].length > 0) {
-        nulls[column] = scatterFlags(nulls[column], groups);
-      }
-    }
-    return starts;
+    Vector[] vectors = new Vector[values.length];
+    Arrays.setAll(vectors, column -> scatterColumn(column, groups));
+    return new GroupedRows(new Batch(rowCount, vectors), starts);
   }
 
   void clear() {
@@ -126,6 +124,21 @@ final class RowBuffer {
         pool.clear();
       }
     }
+  }
+
+  private Vector scatterColumn(int column, int[] destinations) {
+    boolean[] flags = nulls[column].length == 0 ? null : scatterFlags(nulls[column], destinations);
+    StringPool pool = pools[column];
+    if (pool != null && pool.isMostlyDistinct(values[column], rowCount)) {
+      return pool.scatterStrings(values[column], destinations, flags);
+    }
+    long[] output = spareValues.length < capacity ? new long[capacity] : spareValues;
+    spareValues = values[column];
+    values[column] = output;
+    scatterValues(spareValues, destinations, output);
+    return pool == null
+        ? new LongVector(output, flags)
+        : new DictionaryVector(output, pool.buildDictionary(), flags);
   }
 
   private static void scatterValues(long[] input, int[] destinations, long[] output) {
