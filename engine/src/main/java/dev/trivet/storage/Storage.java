@@ -75,6 +75,7 @@ import dev.trivet.storage.write.EncoderSlots;
 import dev.trivet.storage.write.LoadCompactor;
 import dev.trivet.storage.write.LoadSealer;
 import dev.trivet.storage.write.LoadWriter;
+import dev.trivet.storage.write.SharedSeals;
 import dev.trivet.storage.write.StagedRowMerger;
 import dev.trivet.storage.write.StagedRowTransfer;
 import dev.trivet.storage.write.StagedRowTransfer.FetchStagedRows;
@@ -147,6 +148,10 @@ public final class Storage implements AutoCloseable {
         new LoadSealer(
             staging,
             store,
+            new SharedSeals(
+                transport,
+                store,
+                new SectionCopier(store, replicas, writeMemory, sizing, loadAccount)),
             new EncoderSlots(sizing, memorySources.encoders()),
             writeMemory,
             sizing,

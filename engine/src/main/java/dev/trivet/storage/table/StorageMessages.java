@@ -16,11 +16,24 @@ public final class StorageMessages {
    * Sorts, encodes and syncs the staged rows of a load. Fails unless the worker staged exactly
    * {@code rowCounts[i]} rows for {@code buckets[i]}, and each row's key belongs in its bucket.
    * Idempotent.
+   *
+   * @param replicaIds for each bucket, the worker that encodes it and then those that may copy it
+   *     from there; empty if this worker encodes all buckets
    */
   @MessageId("storage.seal_load")
   public record SealLoad(
-      long loadId, TableLayout layout, int bucketCount, int[] buckets, long[] rowCounts)
-      implements Request<SealedSections> {}
+      long loadId,
+      TableLayout layout,
+      int bucketCount,
+      int[] buckets,
+      long[] rowCounts,
+      List<List<String>> replicaIds)
+      implements Request<SealedSections> {
+    public SealLoad(
+        long loadId, TableLayout layout, int bucketCount, int[] buckets, long[] rowCounts) {
+      this(loadId, layout, bucketCount, buckets, rowCounts, List.of());
+    }
+  }
 
   /**
    * Writes the rows that the loads of {@code source} have in {@code buckets} as the new load {@code

@@ -44,6 +44,7 @@ public final class LoadSealer {
 
   private final StagingArea staging;
   private final SectionStore store;
+  private final SharedSeals sharedSeals;
   private final EncoderSlots encoders;
   private final WriteMemory writeMemory;
   private final Sizing sizing;
@@ -55,12 +56,14 @@ public final class LoadSealer {
   public LoadSealer(
       StagingArea staging,
       SectionStore store,
+      SharedSeals sharedSeals,
       EncoderSlots encoders,
       WriteMemory writeMemory,
       Sizing sizing,
       CpuScheduler cpu) {
     this.staging = staging;
     this.store = store;
+    this.sharedSeals = sharedSeals;
     this.encoders = encoders;
     this.writeMemory = writeMemory;
     this.sizing = sizing;
@@ -72,7 +75,7 @@ public final class LoadSealer {
   }
 
   SealedSections seal(SealLoad request) {
-    List<ObservedDomain> domains = writeFiles(request);
+    List<ObservedDomain> domains = sharedSeals.writeSections(request, this::writeFiles);
     // The coordinator still needs the rows that this worker has received as a fallback.
     if (staging.getWrittenBuckets(request.loadId()).keySet().stream()
         .allMatch(bucket -> bucket < request.bucketCount())) {

@@ -190,6 +190,13 @@ public final class LoadReplicas {
             (nodeId, message) ->
                 failures.put(nodeId, new TrivetException(SqlState.CONNECTION_FAILURE, message)));
     degradedReplicas.completeSubstitutes(summary, replicas);
+    EncoderAssignment encoders =
+        EncoderAssignment.assignBuckets(
+            replicas,
+            summary,
+            membership.getUpWorkers().stream()
+                .filter(worker -> !failures.containsKey(worker.getNodeId()))
+                .toList());
     Map<String, Request<SealedSections>> seals =
         writeSections(
             summary.getBuckets(),
@@ -199,7 +206,8 @@ public final class LoadReplicas {
                     target.layout(),
                     replicas.size(),
                     buckets,
-                    Arrays.stream(buckets).mapToLong(bucket -> rowCounts[bucket]).toArray()));
+                    Arrays.stream(buckets).mapToLong(bucket -> rowCounts[bucket]).toArray(),
+                    encoders.listReplicaIds(buckets)));
     abandonedSeals.putAll(seals);
     abandonedSeals.keySet().retainAll(failures.keySet());
     abandonedSeals.keySet().retainAll(membership.getDegradedIds());
