@@ -40,6 +40,14 @@ public record Sizing(long memoryBytes, int laneCount) {
     return memoryBytes / 5;
   }
 
+  /**
+   * Returns the staged bytes beyond which a loader seals its rows in parts, to save space. Such a
+   * load fills several column buffers anyway, so its parts add few seeks to a scan.
+   */
+  public long getMaxUndividedLoadBytes() {
+    return Math.max(256 << 20, getStagingBytes());
+  }
+
   /** Returns the bytes of a data file within which each column is contiguous. */
   public long getColumnBufferBytes() {
     return memoryBytes / 16;

@@ -11,9 +11,11 @@ import java.util.Map;
  * What a client needs to write one load straight to the workers. The token allows nothing else.
  *
  * @param defaults by column index
+ * @param maxStagedBytes of all workers together; a load that would stage more is sealed in parts
  */
 public record LoadTicket(
     LoadTarget target,
     List<NodeAddress> workers,
     Credential token,
-    Map<Integer, Expression> defaults) {}
+    Map<Integer, Expression> defaults,
+    long maxStagedBytes) {}

@@ -1,5 +1,6 @@
 package dev.trivet.loader;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hardwood.HardwoodContext;
@@ -57,8 +58,7 @@ class FrozenWorkerTest {
                 .createSplits(ticket.target().layout().columns(), Set.of());
         freezeVictim(cluster);
         WriteSummary summary =
-            SplitWriter.writeAll(ticket, null, splits, request, session.createFailureCheck(ticket))
-                .summary();
+            requireNonNull(SplitWriter.writeAll(ticket, null, splits, request, session).summary());
         assertThat(summary.failedNodes()).isEqualTo(Map.of(VICTIM, "node worker-1 is unreachable"));
         session.finishLoad(summary, Duration.ZERO);
         assertThat(session.commitLoad()).isTrue();

@@ -9,6 +9,7 @@ import dev.trivet.loader.DataFile.Split;
 import dev.trivet.session.LoadDescription;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.write.WriteSummary;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashSet;
@@ -85,25 +86,20 @@ public final class FileLoader {
               listener,
               splits -> {
                 reportAbsentColumns(splits, columns, defaultIndexes, listener);
-                try {
-                  return SplitWriter.writeAll(
-                      ticket.get(),
-                      description.hashScheme(),
-                      splits,
-                      request,
-                      session.createFailureCheck(ticket.get()));
-                } catch (TrivetException error) {
-                  throw session.explainWriteError(error);
-                }
+                return SplitWriter.writeAll(
+                    ticket.get(), description.hashScheme(), splits, request, session);
               });
       if (request.replaceRows() && !isNewTable) {
-        checkReplacement(request, rows.summary().getRowCount());
+        checkReplacement(request, rows.checksum().rowCount());
       }
       session.recordChecksum(rows.checksum());
-      session.finishLoad(rows.summary(), Duration.ofNanos(System.nanoTime() - startNanos));
-      boolean isStored = session.commitLoad();
+      WriteSummary summary = rows.summary();
+      if (summary != null) {
+        session.finishLoad(summary, Duration.ofNanos(System.nanoTime() - startNanos));
+      }
+      boolean isStored = session.commitLoad() && summary != null;
       return new LoadResult(
-          isStored ? rows.summary().getRowCount() : 0, input.getFileCount(), !isStored);
+          isStored ? rows.checksum().rowCount() : 0, input.getFileCount(), !isStored);
     } catch (SQLException error) {
       throw SqlUrl.translateError(error);
     }

@@ -11,6 +11,7 @@ import dev.trivet.session.LoadDescription;
 import dev.trivet.session.LoadTicket;
 import dev.trivet.sql.Identifiers;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
+import dev.trivet.storage.write.LoadTarget;
 import dev.trivet.storage.write.WriteSummary;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -143,6 +144,23 @@ final class LoadSession implements AutoCloseable {
     if (request.replaceRows() && !isLabelCommitted(label)) {
       executeSql("TRUNCATE " + tableName);
     }
+    return requestTicket();
+  }
+
+  /** Like {@link #beginLoad}, for more rows after the load of {@code previous} has finished. */
+  Optional<LoadTicket> beginNextLoad(LoadTicket previous) throws SQLException {
+    Optional<LoadTicket> ticket = requestTicket();
+    LoadTarget target = ticket.orElse(previous).target();
+    if (target.tableId() != previous.target().tableId()
+        || !target.layout().equals(previous.target().layout())) {
+      throw new TrivetException(
+          SqlState.SERIALIZATION_FAILURE,
+          "table %s was changed during the load; retry it".formatted(tableName));
+    }
+    return ticket;
+  }
+
+  private Optional<LoadTicket> requestTicket() throws SQLException {
     return selectString("CALL trivet.begin_load(?)", tableName)
         .map(text -> decodeRecord(text, LoadTicket.class));
   }

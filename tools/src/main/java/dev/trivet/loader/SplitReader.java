@@ -15,20 +15,19 @@ import dev.trivet.session.LoadDescription;
 import dev.trivet.storage.table.TableLayout.ColumnLayout;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the splits of a load once, on as many threads as the heap holds. */
 final class SplitReader implements AutoCloseable {
-  private final Queue<Split> splits;
+  private final SplitQueue splits;
   private final List<DataType> types;
   private final long threadBytes;
   private final int threadCount;
@@ -43,14 +42,15 @@ final class SplitReader implements AutoCloseable {
       List<DataType> types,
       MultisetHash.@Nullable Scheme hashScheme,
       LoadRequest request,
-      long sinkBytes) {
-    this.splits = new ConcurrentLinkedQueue<>(splits);
+      long sinkBytes,
+      long maxStagedBytes) {
     this.types = types;
     this.hashScheme = hashScheme;
     threadBytes = sinkBytes + splits.stream().mapToLong(Split::readerBytes).reduce(1, Math::max);
     threadCount =
         WriterBudget.PROCESS.reserveThreads(
             Math.clamp(splits.size(), 1, request.threadCount()), threadBytes);
+    this.splits = new SplitQueue(splits, threadCount, maxStagedBytes);
   }
 
   /** Returns the checksum of a labeled load without writing its rows. */
@@ -58,15 +58,27 @@ final class SplitReader implements AutoCloseable {
       List<Split> splits, LoadDescription description, LoadRequest request) {
     List<DataType> types = description.columns().stream().map(ColumnLayout::type).toList();
     try (SplitReader reader =
-        new SplitReader(splits, types, description.hashScheme(), request, 0)) {
-      var _ =
-          reader.runThreads(
-              () -> {
-                reader.drainSplits(description.defaults(), _ -> {});
-                return true;
-              });
+        new SplitReader(splits, types, description.hashScheme(), request, 0, Long.MAX_VALUE)) {
+      reader.skipSplits(description.defaults());
       return reader.getChecksum();
     }
+  }
+
+  /** Reads the remaining splits only for their checksum. */
+  void skipSplits(Map<Integer, Expression> defaults) {
+    do {
+      var _ =
+          runThreads(
+              () -> {
+                drainSplits(defaults, _ -> {}, () -> 0);
+                return true;
+              });
+    } while (startNextPart());
+  }
+
+  /** Returns false if no split is left. */
+  boolean startNextPart() {
+    return splits.startNextPart();
   }
 
   int getThreadCount() {
@@ -95,9 +107,15 @@ final class SplitReader implements AutoCloseable {
     }
   }
 
-  /** Gives {@code sink} the batches of queued splits until none is left. */
-  void drainSplits(Map<Integer, Expression> defaults, Consumer<Batch> sink) {
-    for (Split split; (split = splits.poll()) != null; ) {
+  /**
+   * Gives {@code sink} the batches of queued splits until the current part ends.
+   *
+   * @param stagedBytes returns what the sink has sent so far
+   */
+  void drainSplits(
+      Map<Integer, Expression> defaults, Consumer<Batch> sink, LongSupplier stagedBytes) {
+    for (Split split; (split = splits.takeSplit()) != null; ) {
+      long earlierBytes = stagedBytes.getAsLong();
       MultisetHash hash =
           hashScheme == null
               ? null
@@ -109,6 +127,7 @@ final class SplitReader implements AutoCloseable {
               defaults,
               split.absentColumns()::contains,
               hash == null ? sink : ((Consumer<Batch>) hash::addRows).andThen(sink)));
+      splits.recordStagedBytes(split, stagedBytes.getAsLong() - earlierBytes);
       if (hash != null) {
         rowHash.add(hash.getSums().rowHash());
         inputHash.add(hash.getSums().inputHash());

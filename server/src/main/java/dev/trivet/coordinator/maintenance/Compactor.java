@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.catalog.CatalogSnapshot;
+import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
@@ -53,6 +54,7 @@ final class Compactor {
   private record RewriteWait(boolean isSplit, String message) {}
 
   private final Map<Long, Observation> observations = new HashMap<>();
+  private final Map<Long, BulkLoadDetector> bulkLoadDetectors = new HashMap<>();
   private final Map<Long, Long> retryNanosByTable = new HashMap<>();
 
   /** The tables whose last merge of rows has failed beside a long row change. */
@@ -83,6 +85,7 @@ final class Compactor {
   void compactTables(CatalogSnapshot snapshot, Set<Long> format1LoadIds) {
     Set<Long> tableIds = snapshot.getTables().stream().map(Table::id).collect(Collectors.toSet());
     observations.keySet().retainAll(tableIds);
+    bulkLoadDetectors.keySet().retainAll(tableIds);
     waitsByTable.keySet().retainAll(tableIds);
     failedTableIds.retainAll(tableIds);
     retryNanosByTable.values().removeIf(retryNanos -> retryNanos - clock.getNanoTime() <= 0);
@@ -155,12 +158,14 @@ final class Compactor {
             sources -> merger.mergeDeletions(table, sources));
     OpenRowChanges openChanges = merger.findOpenRowChanges(table);
     List<StoredLoad> loads = openChanges.selectMovableLoads(table.loads());
+    List<StoredLoad> mergeCandidates =
+        isBulkLoading(snapshot, table) ? loads.stream().filter(StoredLoad::isTiny).toList() : loads;
     boolean mergedRows =
         compactLoads(
             loads,
             defersMerge
                 ? List.of()
-                : limitSources(tier.chooseSources(loads, isQuiet), reserveMerge),
+                : limitSources(tier.chooseSources(mergeCandidates, isQuiet), reserveMerge),
             reserveRewrite,
             sources -> mergeRows(table, sources, openChanges.getDeletionLoadIds()));
     recordWaits(table, waits);
@@ -285,6 +290,21 @@ final class Compactor {
                     isQuiet))
         .max(Comparator.comparingInt(List::size))
         .orElse(List.of());
+  }
+
+  private boolean isBulkLoading(CatalogSnapshot snapshot, Table table) {
+    Set<Long> runningIds =
+        snapshot.getState().runningLoads().values().stream()
+            .filter(load -> load.tableId() == table.id() && !load.compaction() && !load.deletion())
+            .map(LoadRecord::loadId)
+            .collect(Collectors.toSet());
+    return bulkLoadDetectors
+        .computeIfAbsent(table.id(), _ -> new BulkLoadDetector())
+        .observeTable(
+            table.loads(),
+            runningIds,
+            snapshot.getPlacement().getBucketCount(),
+            clock.getNanoTime());
   }
 
   private boolean isQuiet(Table table) {

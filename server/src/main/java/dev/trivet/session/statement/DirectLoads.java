@@ -11,6 +11,7 @@ import dev.trivet.coordinator.membership.WorkerStatus;
 import dev.trivet.coordinator.transaction.Load;
 import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.copy.DefaultFiller;
+import dev.trivet.io.Sizing;
 import dev.trivet.io.message.Serialization;
 import dev.trivet.plan.Expression;
 import dev.trivet.session.LoadDescription;
@@ -277,7 +278,13 @@ final class DirectLoads {
             load.getTarget(),
             services.membership().getWorkers().stream().map(WorkerStatus::address).toList(),
             services.transport().issueToken(LoadWriter.getTokenScope(load.getTarget().loadId())),
-            defaults);
+            defaults,
+            services.membership().getUpWorkers().stream()
+                .mapToLong(
+                    worker ->
+                        new Sizing(worker.memoryBytes(), worker.laneCount())
+                            .getMaxUndividedLoadBytes())
+                .sum());
     return encodeRecord(ticket);
   }
 }
