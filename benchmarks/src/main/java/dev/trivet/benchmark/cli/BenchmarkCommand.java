@@ -50,6 +50,7 @@ import picocli.CommandLine.Spec;
       FaultsCommand.class,
       LargeStatementsCommand.class,
       CatalogCommand.class,
+      IngestCommand.class,
       ChartCommand.class
     },
     footer = {"", "Example:", "  trivet benchmark queries --profile small-5 --scale-factor 0.1"})
