@@ -2,12 +2,15 @@ package dev.trivet.plan;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * What a coordinator measured while it ran a {@link QueryPlan}, for EXPLAIN ANALYZE.
  *
  * @param replanCount how often the plan was replaced because an assumption was wrong
- * @param discardedCpuSeconds the operators' CPU time in the attempts that {@code fragments} omits
+ * @param discardedAttempts the workers' last measurements of each attempt that {@code fragments}
+ *     omits, by node identifier
  * @param fragments the latest attempt of each fragment that has started
  */
 public record QueryStatistics(
@@ -16,8 +19,21 @@ public record QueryStatistics(
     double elapsedSeconds,
     long resultRowCount,
     int replanCount,
-    double discardedCpuSeconds,
+    List<Map<String, FragmentStatistics>> discardedAttempts,
     List<FragmentRun> fragments) {
+  /** Returns each worker's measurements of each attempt, also of the discarded ones. */
+  public Stream<Map.Entry<String, FragmentStatistics>> streamAllTasks() {
+    return Stream.concat(discardedAttempts.stream(), fragments.stream().map(FragmentRun::workers))
+        .flatMap(workers -> workers.entrySet().stream());
+  }
+
+  public double sumDiscarded(ToDoubleFunction<FragmentStatistics> measure) {
+    return discardedAttempts.stream()
+        .flatMap(workers -> workers.values().stream())
+        .mapToDouble(measure)
+        .sum();
+  }
+
   /**
    * One attempt of one fragment.
    *

@@ -2,14 +2,14 @@ package dev.trivet.web;
 
 import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.QueryStatistics;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** How long a query's fragments kept one resource of the workers busy. */
+/** How long a query's attempts kept one resource of the workers busy. */
 record ResourceUsage(
     Resource resource, String busiestNodeId, double busiestSeconds, double medianSeconds) {
   enum Resource {
@@ -45,14 +45,11 @@ record ResourceUsage(
 
   private static Map<String, Double> sumByNode(
       QueryStatistics statistics, ToDoubleFunction<FragmentStatistics> getSeconds) {
-    Map<String, Double> secondsByNode = new HashMap<>();
-    for (QueryStatistics.FragmentRun run : statistics.fragments()) {
-      run.workers()
-          .forEach(
-              (nodeId, fragment) ->
-                  secondsByNode.merge(nodeId, getSeconds.applyAsDouble(fragment), Double::sum));
-    }
-    return secondsByNode;
+    return statistics
+        .streamAllTasks()
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey, task -> getSeconds.applyAsDouble(task.getValue()), Double::sum));
   }
 
   private static Optional<ResourceUsage> summarizeResource(

@@ -60,7 +60,7 @@ class ExplainTest {
     FragmentStatistics worker =
         new FragmentStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 7, ACTIVITY);
     QueryStatistics statistics =
-        new QueryStatistics(0, 0, 3, 7, 0, 0, List.of(createRun(0, 1, 0, worker)));
+        new QueryStatistics(0, 0, 3, 7, 0, List.of(), List.of(createRun(0, 1, 0, worker)));
     assertThat(Explain.toText(PLAN, statistics))
         .containsSequence(
             "Time of all lanes, 4.00 s:",
@@ -78,7 +78,13 @@ class ExplainTest {
         new FragmentStatistics(100, 0.5, 0, 20, 30, 0, 0.25, 0.2, 0.2, 4000, 1, 7, ACTIVITY);
     QueryStatistics statistics =
         new QueryStatistics(
-            0.02, 0, 3, 7, 0, 0, List.of(createRun(0, 2, 0, worker), createRun(1, 1, 1.5, worker)));
+            0.02,
+            0,
+            3,
+            7,
+            0,
+            List.of(),
+            List.of(createRun(0, 2, 0, worker), createRun(1, 1, 1.5, worker)));
     JsonNode json = JsonMapper.shared().readTree(Explain.toJson(PLAN, statistics));
     JsonNode node = json.get("nodes").get(0);
     assertThat(node.get("disk_bytes").asLong()).isEqualTo(200);

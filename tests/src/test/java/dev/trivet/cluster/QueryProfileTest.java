@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.trivet.coordinator.query.QueryProgress;
+import dev.trivet.io.Futures;
 import dev.trivet.optimizer.explain.Explain;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.session.monitoring.QueryRecord;
@@ -211,6 +212,13 @@ class QueryProfileTest {
     JsonNode plan = explainQuery(query);
     assertThat(plan.required("nodes")).hasSize(2);
     assertThat(plan.required("discarded_cpu_seconds").asDouble()).isPositive();
+    QueryProgress progress = query.getProgress();
+    Futures.await(progress.getLastUpdate());
+    JsonNode lastPlan = explainQuery(query);
+    long discardedBytes = lastPlan.required("discarded_disk_bytes").asLong();
+    assertThat(discardedBytes).isPositive();
+    assertThat((double) progress.getUsage().diskBytes())
+        .isEqualTo(discardedBytes + sumWorkerValues(lastPlan, "disk_bytes"));
     assertThat(sumValues(plan, "Broadcast", "row_count")).isEqualTo(2.0 * FACT_ROW_COUNT);
     assertThat(query.getProgress().getDoneFraction().orElseThrow()).isStrictlyBetween(0.0, 0.05);
     client.assertRows(

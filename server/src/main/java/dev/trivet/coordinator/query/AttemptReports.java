@@ -3,7 +3,9 @@ package dev.trivet.coordinator.query;
 import dev.trivet.io.network.Transport;
 import dev.trivet.node.QueryMessages.GetReport;
 import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.WorkerReport;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,10 +70,14 @@ final class AttemptReports {
         .sum();
   }
 
-  double getOperatorCpuSeconds() {
-    return reports.values().stream()
-        .mapToDouble(report -> report.statistics().operatorCpuSeconds())
-        .sum();
+  Map<String, FragmentStatistics> copyStatistics() {
+    return selectStatistics(copyReports());
+  }
+
+  static Map<String, FragmentStatistics> selectStatistics(Map<String, WorkerReport> reports) {
+    Map<String, FragmentStatistics> workers = new LinkedHashMap<>();
+    reports.forEach((nodeId, report) -> workers.put(nodeId, report.statistics()));
+    return workers;
   }
 
   private void acceptReport(String nodeId, WorkerReport report) {

@@ -51,7 +51,7 @@ final class LocalQuery implements FragmentInputs {
           spool,
           optimized,
           new QueryStatistics(
-              planningSeconds, 0, elapsedSeconds, spool.getRowCount(), 0, 0, List.of()));
+              planningSeconds, 0, elapsedSeconds, spool.getRowCount(), 0, List.of(), List.of()));
     } catch (RuntimeException e) {
       spool.close();
       throw e;

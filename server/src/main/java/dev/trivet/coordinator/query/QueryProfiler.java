@@ -7,7 +7,6 @@ import dev.trivet.io.Clock;
 import dev.trivet.optimizer.OptimizedPlan;
 import dev.trivet.optimizer.explain.ProgressEstimator;
 import dev.trivet.plan.FragmentProgress;
-import dev.trivet.plan.FragmentStatistics;
 import dev.trivet.plan.OperatorStatistics;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
@@ -16,7 +15,6 @@ import dev.trivet.plan.QueryStatistics.FragmentRun;
 import dev.trivet.plan.WorkerReport;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -143,7 +141,7 @@ final class QueryProfiler {
             getElapsedSeconds(),
             resultRowCount,
             replanCount,
-            discardedReports.stream().mapToDouble(AttemptReports::getOperatorCpuSeconds).sum(),
+            discardedReports.stream().map(AttemptReports::copyStatistics).toList(),
             List.copyOf(runs.values()));
     // After its plan, a write still seals and commits its rows, which reports no progress.
     progress.setProfile(
@@ -191,8 +189,6 @@ final class QueryProfiler {
   private void recordRun(
       AttemptRunner attempt, Map<String, WorkerReport> reports, boolean isCommitted) {
     int fragmentId = attempt.getReports().fragmentId;
-    Map<String, FragmentStatistics> workers = new LinkedHashMap<>();
-    reports.forEach((nodeId, report) -> workers.put(nodeId, report.statistics()));
     runs.put(
         fragmentId,
         new FragmentRun(
@@ -202,7 +198,7 @@ final class QueryProfiler {
             attemptStartSeconds,
             getElapsedSeconds() - attemptStartSeconds,
             attempt.getRangeStatistics(),
-            workers,
+            AttemptReports.selectStatistics(reports),
             OperatorStatistics.combineReports(reports)));
   }
 

@@ -13,10 +13,10 @@ public record QueryUsage(
     if (statistics == null) {
       return NONE;
     }
-    return statistics.fragments().stream()
-        .flatMap(run -> run.workers().values().stream())
-        .map(QueryUsage::ofReport)
-        .reduce(new QueryUsage(statistics.discardedCpuSeconds(), 0, 0, 0, 0), QueryUsage::add);
+    return statistics
+        .streamAllTasks()
+        .map(task -> ofReport(task.getValue()))
+        .reduce(NONE, QueryUsage::add);
   }
 
   QueryUsage add(QueryUsage other) {

@@ -38,7 +38,13 @@ final class JsonExplainer {
       root.put("elapsed_seconds", statistics.elapsedSeconds());
       root.put("row_count", statistics.resultRowCount());
       root.put("replan_count", statistics.replanCount());
-      root.put("discarded_cpu_seconds", statistics.discardedCpuSeconds());
+      root.put(
+          "discarded_cpu_seconds", statistics.sumDiscarded(FragmentStatistics::operatorCpuSeconds));
+      root.put(
+          "discarded_disk_bytes", (long) statistics.sumDiscarded(FragmentStatistics::diskBytes));
+      root.put(
+          "discarded_sent_bytes",
+          (long) statistics.sumDiscarded(FragmentStatistics::networkSentBytes));
       WaitProfile waits = WaitProfile.create(measurements.getRuns());
       WaitJsonWriter.addProfile(root, waits);
       addNodes(root.putArray("nodes"), waits);

@@ -129,9 +129,15 @@ final class TextExplainer {
       if (shareCount > 0) {
         lines.add("Replica reads: planned for " + Formats.formatCounted(shareCount, "bucket"));
       }
-      if (statistics.discardedCpuSeconds() > 0) {
+      double discardedCpuSeconds = statistics.sumDiscarded(FragmentStatistics::operatorCpuSeconds);
+      if (discardedCpuSeconds > 0) {
         lines.add(
-            "Discarded attempts: cpu " + Formats.formatSeconds(statistics.discardedCpuSeconds()));
+            "Discarded attempts: cpu %s, disk %s, sent %s"
+                .formatted(
+                    Formats.formatSeconds(discardedCpuSeconds),
+                    Formats.formatBytes(statistics.sumDiscarded(FragmentStatistics::diskBytes)),
+                    Formats.formatBytes(
+                        statistics.sumDiscarded(FragmentStatistics::networkSentBytes))));
       }
       OperatorProfile.Entry costliest = profile.costliest();
       if (costliest != null) {
