@@ -92,7 +92,7 @@ final class AllToAllCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "The first process's port; each further one has the next. Default: ${DEFAULT-VALUE}.")
-  int basePort = 17_000;
+  int basePort = 22_000;
 
   @Override
   public Integer call() throws IOException {

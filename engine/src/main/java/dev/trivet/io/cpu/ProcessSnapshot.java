@@ -14,7 +14,11 @@ public final class ProcessSnapshot {
       ManagementFactory.getCompilationMXBean();
 
   /** The kernel needs long to format the machine's counters, which a short query would notice. */
-  private static final long MAX_TICKS_AGE_NANOS = 100_000_000;
+  private static final long MAX_TICKS_AGE_NANOS = 250_000_000;
+
+  private static final String CARRIER_PREFIX = "ForkJoinPool-";
+  private static final String NETWORK_PREFIX = "event-loop";
+  private static final String DISK_PREFIX = "disk-";
 
   private record TimedTicks(MachineTicks ticks, long readNanos) {}
 
@@ -30,9 +34,9 @@ public final class ProcessSnapshot {
     ProcessSnapshot end = new ProcessSnapshot();
     MachineTicks ticks = end.machineTicks.subtract(machineTicks);
     return new ProcessUsage(
-        sumCpuSeconds(end, "ForkJoinPool-"),
-        sumCpuSeconds(end, "event-loop"),
-        sumCpuSeconds(end, "disk-"),
+        sumCpuSeconds(end, CARRIER_PREFIX),
+        sumCpuSeconds(end, NETWORK_PREFIX),
+        sumCpuSeconds(end, DISK_PREFIX),
         (end.collectionNanos - collectionNanos) / 1e9,
         (end.compilationMillis - compilationMillis) / 1e3,
         ticks.computeFraction(ticks.busy()),
@@ -58,7 +62,12 @@ public final class ProcessSnapshot {
     Thread[] threads = new Thread[2 * THREADS.getThreadCount()];
     Map<Thread, Long> nanos = new HashMap<>();
     for (int index = root.enumerate(threads) - 1; index >= 0; index--) {
-      nanos.put(threads[index], THREADS.getThreadCpuTime(threads[index].threadId()));
+      String name = threads[index].getName();
+      if (name.startsWith(CARRIER_PREFIX)
+          || name.startsWith(NETWORK_PREFIX)
+          || name.startsWith(DISK_PREFIX)) {
+        nanos.put(threads[index], THREADS.getThreadCpuTime(threads[index].threadId()));
+      }
     }
     return nanos;
   }

@@ -2,6 +2,7 @@ package dev.trivet.io.cpu;
 
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -14,6 +15,10 @@ public final class SuspensionDetector {
   private static final long MIN_SUSPENSION_NANOS = 10_000_000;
   private static final int WINDOW_SIZE = 8;
   private static final int MIN_SUSPENDED_COUNT = 4;
+
+  /** The lookup costs far more than a reading. */
+  private static final List<GarbageCollectorMXBean> COLLECTORS =
+      ManagementFactory.getGarbageCollectorMXBeans();
 
   private final LongSupplier readExplainedNanos;
   private long explainedNanos;
@@ -57,8 +62,6 @@ public final class SuspensionDetector {
 
   static long readCollectionNanos() {
     return TimeUnit.MILLISECONDS.toNanos(
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum());
+        COLLECTORS.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum());
   }
 }
