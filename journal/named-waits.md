@@ -39,3 +39,44 @@ or every worker would blame its parent. A broadcast charges the block's origin.
 
 Blame is not passed on. Under backpressure through several exchanges, or over two hops, workers that only wait for a slow one are charged too. The slow one should
 still be first, and its own lanes show no waits for peers.
+
+## Planted causes
+
+These are single runs of Siltmark on three cores of a shared machine, with real processes. The figures are percentages of all lanes' time. `other` was at most 1% in each.
+`WaitProfileTest` has the same kinds of cause as stalls.
+
+| Planted | Cluster, scale factor | Reported |
+|---|---|---|
+| Nothing | 3 pinned workers with one lane, 4, cached | q02: `computing` 75, `preempted` 11, `input` 6, `credits` 4 |
+| A busy process on the core of `worker-1` | The same | q02: `input` 24. That worker had 98% of the attributed waits, and a core for 47% of the time that it needed one. q12: 95% and 42%. |
+| 3 MB of query memory, cache off | The same | q02: `spill` 64, `disk` 10 |
+| Links of 5 MB/s | 3 workers with two lanes, 1 | q01, q02, q12: `link` 60, 72 and 72, where the network's limit was 78, 85 and 88% of the time. `credits` had 20, 10 and 6. |
+| `worker-7` stopped for 0.3 of each 0.35 s | 20 workers, 1 | q12: that worker was first, with 46% of the attributed waits. Without a planted cause, the first had 34%, since 20 workers shared three cores. |
+
+No run had more than 20 workers or more than one machine.
+
+## Cost
+
+`perf` sampled one warm worker of the first cluster during q02, q05, q07, q11 and q12. The new classes, `ScopedValue` and `Thread.getState` had 172 of 58,816
+samples, or 0.3%. That omits code that was inlined into other callers, and the ledger's lock has not been measured with more than two lanes.
+
+The wrong guess was that only this cost mattered. A fragment also has a fixed cost: two readings of the process's counters, and a longer report. A join of
+10,000 rows ran 600 times in each round, alternately on two clusters, each with three workers and a coordinator on the same three cores.
+
+| Version | Median of the last rounds, in ms, without and with the waits |
+|---|---|
+| The first, against e135abfc | 13.4 and 14.5; 13.8 and 15.0; 13.7 and 15.0 |
+| The collectors' beans looked up once, fewer threads read, and `/proc/stat` at most every 0.25 s; against d4acfc79 | 14.5 and 15.4; 14.2 and 15.0; 13.4 and 13.9 |
+
+So 0.5 to 0.9 ms remain for the three workers and the coordinator together. That is 4 to 6% of such a query, and under 1% of one of 0.1 s. Reading the counters
+only under `EXPLAIN ANALYZE` would save a part of it, but a worker does not know why a query runs, and the history would lose them.
+
+## Plain sockets
+
+`trivet benchmark all-to-all` has run only on loopback. Four processes on three cores sent 2.6 to 2.9 GB/s each, with 64 KiB blocks and 0.27 CPU seconds for each GB.
+At 20 MB/s each, three processes needed 2.7 to 3.0 CPU seconds for each GB, probably for their wake-ups and compilation. So compare CPU time with an exchange's at the same rate.
+
+## What is not counted
+
+Discarded attempts count in the totals of bytes and busy times, but not in the lanes' states. The storing of a write's rows is in no profile: a worker charges all
+loads to shared accounts, and a load is sealed after its plan has ended. That needs an account for each load, whose usage returns with the seal's reply.
