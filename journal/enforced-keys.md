@@ -75,9 +75,16 @@ are the tables of `AS OF`, and those of the validation itself, which would other
 `GROUP BY` a primary key adds the other columns that the block reads as keys, so the plan is the one that users got by listing them. The
 reverse, replacing dependent keys with `any_value`, was not built: late lookups and eager aggregation look for those columns among the keys.
 
-## Next: upserts and object versions
+## ON CONFLICT
 
-- **`ON CONFLICT` at 20,000 rows a second** cannot afford a load or a query for each statement. Let the open load collect a batch's rows with
+`DO UPDATE` binds to the actions of a `MERGE`, and `DO NOTHING` to an anti join and a rank under an ordinary `INSERT`. With several keys, PostgreSQL's
+row-by-row result is a greedy independent set, which no fixed plan computes. Two passes of windows decide every row that is first in all its keys or
+repeats such a row; any other raises 0A000, since dropping it could lose a row. A duplicate that validation finds after the clause has resolved all
+visible ones is concurrent, so it gives 40001 and not 23505.
+
+## Next: fast upserts and object versions
+
+- **`ON CONFLICT` at 20,000 rows a second** cannot afford today's loads and queries for each statement. Let the open load collect a batch's rows with
   their conflict clause, fold repeated keys on the coordinator in their order, and run one `MERGE` when the load is finished. Its join is the one
   that validation runs, so it should record its loads as validated against its snapshot. So should an `UPDATE` that assigns no key column.
 - **Concurrent autocommit changes of one row** can take a `CommitQueue` ticket after their first 40001 or 23505, and run the statement again while they hold it.

@@ -2,9 +2,13 @@ package dev.trivet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.catalog.Change;
+import dev.trivet.catalog.LoadRecord;
+import dev.trivet.catalog.ObjectIds;
 import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.pgwire.SqlClient;
+import dev.trivet.server.Coordinator;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -19,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Enforced keys beside other coordinators' transactions, maintenance and failures. */
@@ -100,6 +105,68 @@ class ConcurrentKeyTest extends ModelFixture {
         getClient().assertRows("SELECT count(*) FROM t WHERE id = " + id, "1");
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DO NOTHING, 1", "'(id) DO UPDATE SET id = excluded.id, v = t.v + 1', 20"})
+  void concurrentUpsertsFailOnlyWithAnErrorThatARetryResolves(String action, int expectedValue)
+      throws SQLException {
+    startWithTable(3);
+    String upsert = "INSERT INTO t SELECT i, 1 FROM generate_series(1, 20) i ON CONFLICT " + action;
+    try (SqlClient other = connectTo(1)) {
+      other.execute("BEGIN; " + upsert);
+      executeSql("INSERT INTO t VALUES (7, 0)");
+      other.assertError("COMMIT", "40001", "t_pkey");
+      other.execute("BEGIN; " + upsert);
+      other.assertError("INSERT INTO t VALUES (7)", "23505");
+    }
+    executeSql("TRUNCATE t");
+    List<Integer> _ =
+        runSessions(
+            4,
+            (session, _) -> {
+              int successCount = 0;
+              while (successCount < 5) {
+                successCount += tryExecute(session, upsert, Set.of("40001")) ? 1 : 0;
+              }
+              return successCount;
+            });
+    getClient().assertRows("SELECT v, count(*) FROM t GROUP BY v", expectedValue + "|20");
+  }
+
+  @Test
+  void ticketOfACoordinatorThatNeverCommitsExpires() throws SQLException {
+    startWithTable(1);
+    Coordinator coordinator = cluster.getCoordinator("coordinator-0");
+    long tableId =
+        coordinator.getCatalog().getLocalState().tables().values().stream()
+            .filter(table -> table.name().equals("t"))
+            .findAny()
+            .orElseThrow()
+            .id();
+    long nowMillis = System.currentTimeMillis();
+    LoadRecord.CommitTicket ticket =
+        new LoadRecord.CommitTicket(List.of(tableId), 500, nowMillis + 500);
+    long _ =
+        coordinator
+            .getCatalog()
+            .commitChanges(
+                List.of(
+                    new Change.BeginLoad(
+                        new LoadRecord(
+                            0,
+                            ObjectIds.NONE,
+                            "",
+                            null,
+                            "absent-coordinator",
+                            nowMillis,
+                            true,
+                            false,
+                            LoadRecord.State.RUNNING,
+                            0,
+                            ticket))));
+    executeSql("INSERT INTO t VALUES (1)");
+    assertThat(countTickets()).isOne();
   }
 
   @Test

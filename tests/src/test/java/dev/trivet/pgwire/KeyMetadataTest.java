@@ -37,7 +37,7 @@ class KeyMetadataTest extends SqlClientTestBase {
         "SELECT count(*) FROM unenforced a LEFT JOIN unenforced b ON a.boss = b.id", "4");
     client.assertRows("SELECT count(*) FROM unenforced a JOIN unenforced b ON a.boss = b.id", "2");
     client.assertError("SELECT id, boss FROM unenforced GROUP BY id", "42803");
-    client.assertError("INSERT INTO unenforced VALUES (1) ON CONFLICT (id) DO NOTHING", "0A000");
+    client.assertError("INSERT INTO unenforced VALUES (1) ON CONFLICT (id) DO NOTHING", "42P10");
     client.assertRows(
         "SELECT DISTINCT enforced FROM information_schema.table_constraints WHERE table_name = 'unenforced'",
         "NO");

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -155,6 +156,42 @@ class ConstraintErrorTest extends SqlClientTestBase {
         "23505",
         "is duplicated");
     client.execute("DROP TABLE opted_out");
+  }
+
+  @Test
+  void upsertTakesParametersAndCountsItsRows() throws SQLException {
+    client.execute("CREATE TEMP TABLE counters (id bigint PRIMARY KEY, total numeric(9, 2))");
+    try (PreparedStatement upsert =
+        client
+            .connection()
+            .prepareStatement(
+                "INSERT INTO counters AS c VALUES (?, ?) ON CONFLICT (id) DO UPDATE SET total = c.total + excluded.total WHERE c.total < ?")) {
+      for (int id : new int[] {1, 2, 1, 1}) {
+        upsert.setLong(1, id);
+        upsert.setInt(2, 5);
+        upsert.setInt(3, 10);
+        upsert.addBatch();
+      }
+      assertThat(upsert.executeBatch()).containsExactly(1, 1, 1, 0);
+    }
+    client.assertRows("SELECT * FROM counters ORDER BY id", "1|10.00", "2|5.00");
+  }
+
+  @Test
+  void conflictClauseRefusesWhatItCannotResolve() throws SQLException {
+    client.execute("CREATE TABLE chained (a int PRIMARY KEY, b int UNIQUE)");
+    client.assertError(
+        "INSERT INTO chained VALUES (1, 1), (2, 1), (2, 2) ON CONFLICT DO NOTHING",
+        "0A000",
+        "chain");
+    client.assertError(
+        "SET trivet.load_label = 'chained'; INSERT INTO chained VALUES (1) ON CONFLICT DO NOTHING",
+        "0A000",
+        "load_label");
+    client.execute("ALTER TABLE chained ALTER CONSTRAINT chained_b_key NOT ENFORCED");
+    client.assertError(
+        "INSERT INTO chained VALUES (1) ON CONFLICT DO NOTHING", "42P10", "chained_b_key");
+    client.execute("DROP TABLE chained");
   }
 
   @Test

@@ -10,7 +10,8 @@ script: statement? (';' statement?)* EOF;
 
 statement
   : query                                                                         #selectStatement
-  | 'insert' 'into' qualifiedName (nameList? query | 'default' 'values')          #insert
+  | 'insert' 'into' qualifiedName ('as' alias=identifier)?
+    (nameList? query | 'default' 'values') onConflict?                            #insert
   | 'create' temporary? 'table' ifNotExists? qualifiedName
     '(' tableElement (',' tableElement)* ')' onCommit? placement                  #createTable
   | 'create' temporary? 'table' ifNotExists? qualifiedName nameList? onCommit?
@@ -173,6 +174,12 @@ rowChange
     | 'update' changedTable 'set' assignment (',' assignment)* ('from' fromItem (',' fromItem)*)?
     ) ('where' where=expression)?
   | 'merge' 'into' changedTable 'using' fromItem 'on' on=expression mergeClause+
+  ;
+
+onConflict
+  : 'on' 'conflict'
+    ('(' indexItem (',' indexItem)* ')' ('where' indexCondition=expression)? | 'on' 'constraint' identifier)?
+    'do' ('nothing' | 'update' 'set' assignment (',' assignment)* ('where' where=expression)?)
   ;
 
 mergeClause
@@ -440,7 +447,7 @@ unreservedKeyword
   | 'concurrently' | 'inherit' | 'recursive' | 'refresh' | 'validate'
   | 'global' | 'preserve' | 'temp' | 'temporary'
   | 'of' | 'system' | 'system_time' | 'undrop'
-  | 'do' | 'matched' | 'merge' | 'nothing'
+  | 'conflict' | 'do' | 'matched' | 'merge' | 'nothing'
   | 'action' | 'deferred' | 'enforced' | 'immediate' | 'initially' | 'key' | 'match' | 'simple'
   | 'type' | 'valid'
   | 'include' | 'tablespace'

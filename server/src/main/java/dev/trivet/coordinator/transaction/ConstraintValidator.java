@@ -2,6 +2,7 @@ package dev.trivet.coordinator.transaction;
 
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.Precondition.NoAddedRows;
 import dev.trivet.catalog.Table;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,11 @@ final class ConstraintValidator {
       openTable(redefine.tableId()).recordRedefinition();
       hasUnvalidatedChanges = true;
     }
+  }
+
+  /** See {@link Transaction#recordArbiters}. */
+  void recordArbiters(long tableId, List<Constraint> keys) {
+    Optional.ofNullable(tables.get(tableId)).ifPresent(table -> keys.forEach(table::recordArbiter));
   }
 
   /** Records that the rows of {@code table} come from a committed state with its constraints. */

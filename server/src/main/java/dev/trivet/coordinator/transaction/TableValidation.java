@@ -6,6 +6,8 @@ import dev.trivet.catalog.Constraint.Enforcement;
 import dev.trivet.catalog.Precondition.NoAddedRows;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableWatermark;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
 import dev.trivet.coordinator.transaction.ConstraintQueries.Target;
 import dev.trivet.storage.table.StoredLoad;
 import java.util.ArrayList;
@@ -57,7 +59,15 @@ final class TableValidation {
   private final long tableId;
   private final Set<Long> stagedLoadIds = new HashSet<>();
   private final Set<Long> copiedLoadIds = new HashSet<>();
+
+  /** Those that were staged since the last validation. */
+  private final Set<Long> statementLoadIds = new HashSet<>();
+
   private final Map<ConstraintKey, Progress> progressByConstraint = new HashMap<>();
+
+  /** By key id, the staged loads whose conflicts on that key an ON CONFLICT clause has resolved. */
+  private final Map<Long, Set<Long>> arbitratedLoadIds = new HashMap<>();
+
   private boolean hasStagedConstraints;
   private boolean hasUnvalidatedDefinition;
 
@@ -67,9 +77,14 @@ final class TableValidation {
 
   void addLoad(long loadId, boolean isCopy) {
     stagedLoadIds.add(loadId);
+    statementLoadIds.add(loadId);
     if (isCopy) {
       copiedLoadIds.add(loadId);
     }
+  }
+
+  void recordArbiter(Constraint key) {
+    arbitratedLoadIds.computeIfAbsent(key.id(), _ -> new HashSet<>()).addAll(statementLoadIds);
   }
 
   void recordRedefinition() {
@@ -132,6 +147,7 @@ final class TableValidation {
         .forEach(key -> validateKey(queries, target, key, committed));
     recordProgress(constraints, Progress.of(table, committed));
     hasUnvalidatedDefinition = false;
+    statementLoadIds.clear();
     boolean hasStagedRows =
         table.loads().stream().anyMatch(load -> stagedLoadIds.contains(load.loadId()));
     return Optional.ofNullable(committed)
@@ -178,12 +194,34 @@ final class TableValidation {
       others.addAll(loads.foreignNew);
     }
     if (!loads.ownNew.isEmpty() && !others.isEmpty()) {
-      queries.requireDisjointKeys(target, key, loads.ownNew, others);
+      requireDisjointKeys(queries, target, key, loads.ownNew, others);
     }
     if (!loads.ownValidated.isEmpty()
         && !loads.foreignNew.isEmpty()
         && ranges.mayOverlapRowsSince(getProgress(key).watermark)) {
-      queries.requireDisjointKeys(target, key, loads.ownValidated, loads.foreignNew);
+      requireDisjointKeys(queries, target, key, loads.ownValidated, loads.foreignNew);
+    }
+  }
+
+  private void requireDisjointKeys(
+      ConstraintQueries queries,
+      Target target,
+      Constraint key,
+      List<StoredLoad> own,
+      List<StoredLoad> others) {
+    try {
+      queries.requireDisjointKeys(target, key, own, others);
+    } catch (TrivetException error) {
+      Set<Long> arbitratedIds = arbitratedLoadIds.getOrDefault(key.id(), Set.of());
+      if (error.getSqlState() != SqlState.UNIQUE_VIOLATION
+          || own.stream().noneMatch(load -> arbitratedIds.contains(load.loadId()))) {
+        throw error;
+      }
+      throw TrivetException.ofDetail(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access due to concurrent insertion of a key of constraint \"%s\""
+              .formatted(key.name()),
+          error.getDetail());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.trivet.catalog.Catalog;
 import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Change;
+import dev.trivet.catalog.Constraint;
 import dev.trivet.catalog.LoadRecord;
 import dev.trivet.catalog.NameLookup;
 import dev.trivet.catalog.ObjectProperties;
@@ -98,6 +99,14 @@ public final class Transaction implements AutoCloseable {
     if (!ended && validator.hasUnvalidatedChanges(readSet.getStatementState())) {
       openSnapshot(_ -> {}, /* validatesRows= */ true).close();
     }
+  }
+
+  /**
+   * Records that ON CONFLICT has left the current statement's staged rows without a duplicate of
+   * {@code keys} in its snapshot. One that appears later is a serialization failure.
+   */
+  public void recordArbiters(long tableId, List<Constraint> keys) {
+    validator.recordArbiters(tableId, keys);
   }
 
   /** Returns whether new rows of the table must satisfy a key or a CHECK. */

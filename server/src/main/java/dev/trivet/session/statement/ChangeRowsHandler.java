@@ -38,9 +38,7 @@ record ChangeRowsHandler(Statement.ChangeRows statement) implements StatementHan
 
   @Override
   public @Nullable List<ResultColumn> describeColumns(StatementContext context) {
-    Target target =
-        Target.create(context, context.getResolver().getWritableTable(statement.table()));
-    target.context().createBinder().forDescription().bindRowChange(target.table(), statement);
+    RowChangeCommands.describeChange(context, statement);
     return null;
   }
 }

@@ -11,6 +11,7 @@ import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.BoundInsert;
+import dev.trivet.sql.binder.ConflictKeys;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ record InsertHandler(Statement.Insert insert, String sql) implements StatementHa
     LoadCommands loads = new LoadCommands(context, record);
     Transaction transaction = context.beginRowWrite("INSERT", insert.table());
     BoundInsert bound = context.createBinder().bindInsert(insert);
+    Statement.ConflictTarget conflicts = insert.skippedConflicts();
+    if (conflicts != null) {
+      LoadCommands.refuseLoadLabel(context, bound.table(), "ON CONFLICT");
+    }
     // Uncommitted rows have no version that would distinguish those of two transactions.
     boolean hasSource =
         !context.getLoadLabel(bound.table()).isEmpty()
@@ -37,7 +42,12 @@ record InsertHandler(Statement.Insert insert, String sql) implements StatementHa
         "INSERT 0 "
             + loads.loadQuery(
                 transaction, bound.table(), bound.query(), bound.absentIndexes(), addSource);
-    return hasOnlyLiterals() ? Result.ofTag(tag) : loads.finishLoad(tag);
+    Result result = hasOnlyLiterals() ? Result.ofTag(tag) : loads.finishLoad(tag);
+    if (conflicts != null) {
+      transaction.recordArbiters(
+          bound.table().id(), ConflictKeys.resolveKeys(bound.table(), conflicts));
+    }
+    return result;
   }
 
   @Override
@@ -53,7 +63,8 @@ record InsertHandler(Statement.Insert insert, String sql) implements StatementHa
 
   /** Returns whether the rows of {@code insert} cannot depend on any table. */
   private boolean hasOnlyLiterals() {
-    return insert.query().body() instanceof QueryBody.ValueRows values
+    return insert.skippedConflicts() == null
+        && insert.query().body() instanceof QueryBody.ValueRows values
         && insert.query().equals(Query.of(values))
         && values.rows().stream().flatMap(List::stream).allMatch(InsertHandler::isLiteral);
   }

@@ -16,6 +16,7 @@ import dev.trivet.session.SessionState;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
 import dev.trivet.session.result.Result;
+import dev.trivet.sql.SqlException;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.storage.table.TableLayout;
 import java.util.Optional;
@@ -40,6 +41,13 @@ record LoadCommands(StatementContext context, QueryRecord record) {
     }
     reserveStagedBytes(context, table.layout());
     return Optional.of(transaction.beginLoad(table.id(), label.isEmpty() ? null : label));
+  }
+
+  /** A label promises that a repeated load adds no rows, which {@code feature} cannot verify. */
+  static void refuseLoadLabel(StatementContext context, Table table, String feature) {
+    if (!context.getLoadLabel(table).isEmpty()) {
+      throw SqlException.unsupported(feature + " while trivet.load_label is set", 0);
+    }
   }
 
   static void reserveStagedBytes(StatementContext context, TableLayout layout) {

@@ -14,6 +14,7 @@ import dev.trivet.session.OpenLoad;
 import dev.trivet.session.SessionState;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
+import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.binder.BoundQuery;
 import dev.trivet.storage.table.Deletions;
 import java.util.List;
@@ -30,6 +31,13 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
               context.getSnapshot().getState().replaceTables(List.of(table), List.of())),
           table);
     }
+  }
+
+  /** Binds {@code statement}, to infer the types of its parameters. */
+  static void describeChange(StatementContext context, Statement.RowModification statement) {
+    Target target =
+        Target.create(context, context.getResolver().getWritableTable(statement.table()));
+    target.context().createBinder().forDescription().bindRowChange(target.table(), statement);
   }
 
   RowChange beginChange(Transaction transaction, Table table) {

@@ -39,6 +39,7 @@ record StatementHandlers(StatementExecutor executor, DirectLoads directLoads) {
       case Statement.CopyTo copy -> new CopyToHandler(copy);
       case Statement.CopyFrom copy -> new CopyFromHandler(copy);
       case Statement.Insert insert -> new InsertHandler(insert, parsed.text());
+      case Statement.Upsert upsert -> new UpsertHandler(upsert);
       case Statement.Merge merge -> new MergeHandler(merge);
       case Statement.ChangeRows change -> new ChangeRowsHandler(change);
       case Statement.CreateTableAs create -> new CreateTableAsHandler(create);

@@ -11,8 +11,37 @@ public sealed interface Statement {
   /** SELECT, VALUES, TABLE or WITH. */
   record Select(Query query) implements Statement {}
 
-  /** {@code columnNames} is empty if the statement lists none. */
-  record Insert(QualifiedName table, List<String> columnNames, Query query) implements Statement {}
+  /**
+   * INSERT.
+   *
+   * @param columnNames empty if the statement lists none
+   * @param skippedConflicts null without ON CONFLICT DO NOTHING
+   */
+  record Insert(
+      QualifiedName table,
+      List<String> columnNames,
+      Query query,
+      @Nullable ConflictTarget skippedConflicts)
+      implements Statement {}
+
+  /** INSERT with ON CONFLICT DO UPDATE. {@code update} is the clause for a conflicting row. */
+  record Upsert(Insert insert, @Nullable String alias, ConflictTarget target, MergeClause update)
+      implements RowModification {
+    /** The name under which {@code update} reads the row that was proposed for insertion. */
+    public static final String PROPOSED_ROW_NAME = "excluded";
+
+    @Override
+    public QualifiedName table() {
+      return insert.table();
+    }
+  }
+
+  /** The keys of ON CONFLICT. Without columns and a name, it denotes all keys of the table. */
+  record ConflictTarget(List<String> columnNames, @Nullable String constraintName) {
+    public boolean isUnspecified() {
+      return columnNames.isEmpty() && constraintName == null;
+    }
+  }
 
   /** A statement that can delete or replace rows of its table. */
   sealed interface RowModification extends Statement {

@@ -170,7 +170,9 @@ public final class Binder {
     return switch (statement) {
       case Statement.ChangeRows change -> bindRows(table, binder -> binder.bindChange(change));
       case Statement.Merge merge ->
-          bindRelation(binding -> new MergeBinder(binding, table, merge).bindActions());
+          bindRelation(binding -> new MergeBinder(binding, table, merge).bindActions(merge));
+      case Statement.Upsert upsert ->
+          bindRelation(binding -> new MergeBinder(binding, table, upsert).bindActions(upsert));
     };
   }
 

@@ -1,5 +1,7 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.Constraint;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Column;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Binds the rows of an INSERT to the columns of its table. */
@@ -60,7 +63,20 @@ final class InsertBinder {
     }
     PlanBuilder builder = new PlanBuilder(context.getPlans(), source.plan());
     List<Column> columns = builder.addDistinctColumns(values, table.getColumnNames());
-    return Relation.of(builder.getPlan(), columns, table.getColumnNames());
+    Relation rows = Relation.of(builder.getPlan(), columns, table.getColumnNames());
+    return insert.skippedConflicts() == null
+        ? rows
+        : skipConflicts(rows.sortByKeys(source.order()), insert.skippedConflicts());
+  }
+
+  private Relation skipConflicts(Relation rows, Statement.ConflictTarget target) {
+    if (!target.isUnspecified()) {
+      context.getRelationUses().add(new RelationUse(table, Privilege.SELECT, null, 0));
+    }
+    List<Constraint> keys = ConflictKeys.resolveKeys(table, target);
+    return keys.isEmpty()
+        ? Relation.of(rows.plan(), rows.columns(), rows.names())
+        : new ProposedRows(context, table, rows).skipConflicts(keys);
   }
 
   /** Returns the columns that {@link #bindRows} has given their default in every row. */
@@ -86,9 +102,11 @@ final class InsertBinder {
             .map(table.layout().columns()::get)
             .map(target -> context.getPlans().allocate(target.name(), target.type()))
             .toList();
-    return new ValuesBinder(context, Scope.EMPTY)
-        .bindForAssignment(
-            values, columns, index -> defaults.bindAssignedColumn(targets.get(index)));
+    ValuesBinder binder = new ValuesBinder(context, Scope.EMPTY);
+    IntFunction<Expression> bindDefault = index -> defaults.bindAssignedColumn(targets.get(index));
+    return insert.skippedConflicts() == null
+        ? binder.bindForAssignment(values, columns, bindDefault)
+        : binder.bindInOrder(values, columns, bindDefault);
   }
 
   private void checkColumnCount(int valueCount, int targetCount) {

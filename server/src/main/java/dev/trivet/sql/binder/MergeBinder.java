@@ -1,7 +1,10 @@
 package dev.trivet.sql.binder;
 
+import dev.trivet.catalog.Constraint;
+import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.ErrorCalls;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -12,10 +15,14 @@ import dev.trivet.sql.ast.MergeClause;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.planner.PlanBuilder;
+import dev.trivet.sql.planner.Plans;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Binds the query of a MERGE. The statistics of {@code table} cover its hidden columns. */
+/**
+ * Binds the query of a MERGE or an ON CONFLICT DO UPDATE. The statistics of {@code table} cover its
+ * hidden columns.
+ */
 final class MergeBinder {
   private static final Constant ZERO = Constant.ofLong(DataType.BIGINT, 0);
 
@@ -27,7 +34,7 @@ final class MergeBinder {
 
   private final BindContext context;
   private final Table table;
-  private final Statement.Merge merge;
+  private final int position;
   private final RowChangeBinder changes;
   private final Relation target;
 
@@ -38,16 +45,16 @@ final class MergeBinder {
   private record BoundClause(
       boolean isMatched, Expression condition, Expression number, List<Expression> values) {}
 
-  MergeBinder(BindContext context, Table table, Statement.Merge merge) {
+  MergeBinder(BindContext context, Table table, Statement.RowModification statement) {
     this.context = context;
     this.table = table;
-    this.merge = merge;
+    position = statement.table().position();
     changes = new RowChangeBinder(context, table);
     target = changes.bindTargetScan();
   }
 
   /** Returns a row for each action to apply, as {@link MergeActionBinder} describes. */
-  Relation bindActions() {
+  Relation bindActions(Statement.Merge merge) {
     Scope outer = new QueryBinder(context).bindCommonTables(merge.commonTables(), Scope.EMPTY);
     FromBinder from = new FromBinder(context, outer);
     Source source = from.bindAll(List.of(merge.source()));
@@ -67,6 +74,41 @@ final class MergeBinder {
           bindClause(clause, clauses.size() + 1, clause.isMatched() ? joinScope : sourceScope));
     }
     changes.recordColumnReads(target);
+    return selectActions(builder, clauses);
+  }
+
+  /** Like the other overload, for a MERGE of the proposed rows by the conflict target. */
+  Relation bindActions(Statement.Upsert upsert) {
+    changes.requirePrivilege(Privilege.INSERT);
+    changes.requirePrivilege(Privilege.SELECT);
+    Relation rows = new InsertBinder(context, table, upsert.insert()).bindRows();
+    Constraint key = ConflictKeys.resolveKeys(table, upsert.target()).getFirst();
+    ProposedRows proposed = new ProposedRows(context, table, rows);
+    Expression isRepeated = proposed.addRepetitionTest(key);
+    PlanBuilder builder = new PlanBuilder(context.getPlans(), proposed.getPlan());
+    builder.addJoin(JoinType.LEFT, target.plan(), proposed.bindConflict(key, target));
+    Namespace proposedNames =
+        Namespace.of(rows.names(), rows.columns())
+            .nameTable(null, Statement.Upsert.PROPOSED_ROW_NAME);
+    BoundClause update =
+        bindClause(
+            upsert.update(),
+            1,
+            Scope.EMPTY.nest(changes.createNamespace(target, upsert.alias()).merge(proposedNames)));
+    BoundClause insert =
+        new BoundClause(
+            false,
+            new Expression.Case(
+                List.of(isRepeated),
+                List.of(
+                    ErrorCalls.createFailingPredicate(ConflictKeys.createRepetitionError(table))),
+                Constant.TRUE),
+            Constant.ofLong(DataType.BIGINT, 2),
+            Plans.concatenate(rows.columns(), List.of(Constant.FALSE)));
+    return selectActions(builder, List.of(update, insert));
+  }
+
+  private Relation selectActions(PlanBuilder builder, List<BoundClause> clauses) {
     Expression isUnmatched =
         new Expression.Call("is_null", List.of(target.columns().getLast()), DataType.BOOLEAN);
     Column clauseNumber =
@@ -133,10 +175,7 @@ final class MergeBinder {
   private List<Expression> bindInsertedValues(MergeClause.Insert insert, Scope scope) {
     List<Integer> indexes = TableDefinitions.findColumnIndexes(table, insert.columnNames());
     InsertBinder.checkColumnCount(
-        insert.values().size(),
-        indexes.size(),
-        !insert.columnNames().isEmpty(),
-        merge.table().position());
+        insert.values().size(), indexes.size(), !insert.columnNames().isEmpty(), position);
     DefaultBinder defaults = changes.defaults();
     List<Expression> assigned =
         new ExpressionBinder(context, scope, "VALUES")

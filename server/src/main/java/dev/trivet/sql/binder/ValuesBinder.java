@@ -6,6 +6,7 @@ import dev.trivet.expression.Casts;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.SortKey;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.SqlLimits;
 import dev.trivet.sql.ast.QueryBody;
@@ -50,6 +51,22 @@ final class ValuesBinder {
       rows.add(expressions.bindForAssignment(row, targets, bindDefault));
     }
     return createRelation(targets, rows);
+  }
+
+  /** Like {@link #bindForAssignment}, with the written order of the rows as the relation's. */
+  Relation bindInOrder(
+      QueryBody.ValueRows values, List<Column> targets, IntFunction<Expression> bindDefault) {
+    Column rowIndex = context.getPlans().allocate("row_index", DataType.BIGINT);
+    List<List<Expression>> rows = new ArrayList<>(values.rows().size());
+    for (List<SqlExpression> row : values.rows()) {
+      rows.add(
+          Plans.concatenate(
+              expressions.bindForAssignment(row, targets, bindDefault),
+              List.of(Expression.Constant.ofLong(DataType.BIGINT, rows.size()))));
+    }
+    return createRelation(Plans.concatenate(targets, List.of(rowIndex)), rows)
+        .selectFirstColumns(targets.size())
+        .sortByKeys(List.of(new SortKey(rowIndex, false, false)));
   }
 
   Relation createRelation(List<Column> columns, List<List<Expression>> rows) {

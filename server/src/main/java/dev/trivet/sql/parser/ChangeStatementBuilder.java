@@ -8,6 +8,9 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.MergeClause;
+import dev.trivet.sql.ast.QualifiedName;
+import dev.trivet.sql.ast.Query;
+import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.Statement;
 import dev.trivet.sql.parser.PostgresParser.AlterTableContext;
@@ -23,9 +26,39 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Converts DELETE, UPDATE, MERGE and ALTER TABLE. */
+/** Converts INSERT, DELETE, UPDATE, MERGE and ALTER TABLE. */
 final class ChangeStatementBuilder {
   private ChangeStatementBuilder() {}
+
+  static Statement buildInsert(PostgresParser.InsertContext insert) {
+    QualifiedName table = getQualifiedName(insert.qualifiedName());
+    List<String> columnNames = Tokens.getNames(insert.nameList());
+    Query rows =
+        insert.query() == null
+            ? createDefaultRow(Tokens.getPosition(insert))
+            : StatementBuilder.buildQuery(insert.query());
+    PostgresParser.OnConflictContext clause = insert.onConflict();
+    if (clause == null || clause.assignment().isEmpty()) {
+      return new Statement.Insert(
+          table, columnNames, rows, clause == null ? null : buildConflictTarget(clause));
+    }
+    Statement.ConflictTarget target = buildConflictTarget(clause);
+    if (target.isUnspecified()) {
+      throw new SqlException(
+          SqlState.SYNTAX_ERROR,
+          "ON CONFLICT DO UPDATE requires inference specification or constraint name",
+          Tokens.getPosition(clause));
+    }
+    ExpressionBuilder expressions = new QueryBuilder().getExpressionBuilder();
+    return new Statement.Upsert(
+        new Statement.Insert(table, columnNames, rows, null),
+        Tokens.getOptionalName(insert.alias),
+        target,
+        new MergeClause(
+            true,
+            expressions.buildOptional(clause.where),
+            new MergeClause.Update(buildSetClause(clause.assignment(), expressions))));
+  }
 
   static Statement buildRowChange(QueryContext query) {
     RowChangeContext change = query.rowChange();
@@ -66,6 +99,27 @@ final class ChangeStatementBuilder {
         alter.renaming() == null
             ? alter.alteration().stream().map(TableElementBuilder::buildAlteration).toList()
             : List.of(TableElementBuilder.buildRenaming(alter.renaming())));
+  }
+
+  /**
+   * DEFAULT VALUES is VALUES (DEFAULT), after which the omitted columns take their defaults too.
+   */
+  private static Query createDefaultRow(int position) {
+    return Query.of(
+        new QueryBody.ValueRows(
+            List.of(List.of(new SqlExpression.DefaultValue(position))), position));
+  }
+
+  private static Statement.ConflictTarget buildConflictTarget(
+      PostgresParser.OnConflictContext clause) {
+    if (clause.indexCondition != null
+        || clause.indexItem().stream().anyMatch(item -> !item.getStart().equals(item.getStop()))) {
+      throw SqlException.unsupported(
+          "an ON CONFLICT target other than a list of columns or a constraint",
+          Tokens.getPosition(clause));
+    }
+    return new Statement.ConflictTarget(
+        Tokens.getNames(clause.indexItem()), Tokens.getOptionalName(clause.identifier()));
   }
 
   private static List<MergeClause> buildMergeClauses(

@@ -10,7 +10,6 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.QualifiedName;
 import dev.trivet.sql.ast.Query;
-import dev.trivet.sql.ast.QueryBody;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.Statement;
@@ -62,13 +61,7 @@ final class StatementBuilder {
           ChangeStatementBuilder.buildRowChange(change.query());
       case AlterTableContext alter -> ChangeStatementBuilder.buildAlterTable(alter);
       case SelectStatementContext select -> new Statement.Select(buildQuery(select.query()));
-      case InsertContext insert ->
-          new Statement.Insert(
-              getQualifiedName(insert.qualifiedName()),
-              getNames(insert.nameList()),
-              insert.query() == null
-                  ? createDefaultRow(getPosition(insert))
-                  : buildQuery(insert.query()));
+      case InsertContext insert -> ChangeStatementBuilder.buildInsert(insert);
       case CreateTableContext create ->
           new Statement.CreateTable(
               SchemaStatementBuilder.buildNewName(create),
@@ -142,15 +135,6 @@ final class StatementBuilder {
       return StringLiterals.decode(value.string());
     }
     return value.NUMBER() != null ? value.getText() : getName(value);
-  }
-
-  /**
-   * DEFAULT VALUES is VALUES (DEFAULT), after which the omitted columns take their defaults too.
-   */
-  private static Query createDefaultRow(int position) {
-    return Query.of(
-        new QueryBody.ValueRows(
-            List.of(List.of(new SqlExpression.DefaultValue(position))), position));
   }
 
   private static Statement buildCreateTableAs(CreateTableAsContext create) {

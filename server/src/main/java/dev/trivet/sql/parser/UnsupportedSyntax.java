@@ -40,7 +40,7 @@ final class UnsupportedSyntax {
   /** Matches from the rejected token or one shortly before it. Group 1 is the feature's name. */
   private static final Pattern CLAUSE =
       Pattern.compile(
-          "(SEARCH (?:DEPTH|BREADTH) FIRST|CYCLE|RETURNING|ON CONFLICT|OVERLAPS|VARIADIC"
+          "(SEARCH (?:DEPTH|BREADTH) FIRST|CYCLE|RETURNING|OVERLAPS|VARIADIC"
               + "|CURRENT OF|GRANTED BY"
               + "|ON (?:ALL )?(?:SEQUENCE|FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN|LANGUAGE)S?"
               + "|FOR (?:UPDATE|SHARE|NO KEY UPDATE|KEY SHARE)|USING INDEX|EXCLUDE USING"

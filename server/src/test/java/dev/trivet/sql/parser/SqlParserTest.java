@@ -173,7 +173,7 @@ final class SqlParserTest {
           SELECT B'101' | B''
           SELECT f(a => 1) | named argument
           CREATE TABLE t (i INTERVAL DAY) | field qualifier
-          INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING | ON CONFLICT
+          INSERT INTO t VALUES (1) ON CONFLICT (lower(a)) DO NOTHING | ON CONFLICT
           INSERT INTO t VALUES (1) RETURNING a | RETURNING
           COPY t FROM '/data/t.csv' | file on the server
           COPY t TO PROGRAM 'cat' | TO PROGRAM
