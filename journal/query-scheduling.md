@@ -155,3 +155,28 @@ A fluid simulation then used each query's measured CPU, disk and planned memory,
 
 So at 40 an hour only less work lowers the 95th percentile. Exact predictions gain nothing, so the planner was not told which columns
 are cached. Slower aging trades the 99th percentile for the median; it was not tried on a cluster, and the rate is unchanged.
+
+## Short queries behind their user's backlog
+
+Aging subtracts seconds, so a join that had waited twice its own time preceded every new query of its user, however short. Beside eight
+repeated joins, a lookup of 0.07 s waited 79 s.
+
+The simulation below has one server, the 12 joins' times (mean 5.7 s), narrow queries with a mean of 0.2 s that take 10% of the time,
+predictions that are off by 25%, and 1,500 joins. Each cell has the joins' median / 95th percentile / longest wait in seconds, and then
+the 95th percentile of a narrow query's wait over its own time.
+
+| A query passes one with this many times its work | Joins take 40% of the time | 75% | 30 joins always present |
+|---|---|---|---|
+| Never, as before | 5 / 27 / 66; 15.1 | 13 / 57 / 112; 301 | 186 / 237 / 285; 4,755 |
+| 2, until the first query has been passed for its own length | 5 / 28 / 71; 1.3 | 6 / 58 / 167; 1.8 | 19 / 642 / 720; 109 |
+| 8, likewise | 5 / 28 / 70; 1.5 | 11 / 59 / 126; 4.4 | 227 / 319 / 372; 14.5 |
+| 2, doubling for each such length | 5 / 28 / 71; 1.3 | 6 / 58 / 153; 1.4 | 7 / 620 / 777; 1.4 |
+| **3, likewise** | 5 / 28 / 71; 1.4 | 8 / 57 / 153; 1.5 | 27 / 518 / 576; 1.7 |
+| 4, likewise | 5 / 28 / 71; 1.4 | 9 / 59 / 143; 1.7 | 64 / 438 / 527; 3.2 |
+| 8, likewise | 5 / 28 / 70; 1.5 | 11 / 59 / 126; 4.7 | 226 / 291 / 366; 12.7 |
+
+The first idea, a fixed budget for being passed, failed under a backlog: the shorter joins used up the budget, and the narrow queries then
+waited for the whole long one. A factor that grows lets the shortest queries pass the longest.
+
+The cost falls on the longest joins under overload, whose wait doubles, because the shorter ones now come round sooner. Below saturation
+their 95th percentile is unchanged. Memory is not simulated: a narrow join that needs more than 1/32 of it can still wait for a running one.

@@ -41,6 +41,9 @@ final class AdmissionTable {
   /** The seconds of remaining work that one second of waiting for other queries cancels. */
   private static final double AGING_RATE = 0.5;
 
+  /** However long a query has waited, one with this many times less work passes it at first. */
+  private static final double PASSING_FACTOR = 3;
+
   /** A query that exceeds its prediction is assumed to need this part of its service again. */
   private static final double MIN_REMAINING_FRACTION = 0.25;
 
@@ -59,6 +62,10 @@ final class AdmissionTable {
     double arrivalSeconds;
     double servedSeconds;
     double runningSeconds;
+
+    /** The time for which it had its user's lowest sort key, and another of them was served. */
+    double passedSeconds;
+
     boolean isAdmitted;
     SuspectLock suspectLock = SuspectLock.NONE;
 
@@ -104,9 +111,18 @@ final class AdmissionTable {
     }
 
     boolean precedes(Entry other) {
-      return getUserId() == other.getUserId()
-          ? computeSortKey() < other.computeSortKey()
-          : finishTime < other.finishTime;
+      return finishTime < other.finishTime;
+    }
+
+    /**
+     * Returns the remaining work below which a query passes this one despite its sort key. The
+     * bound halves whenever this query has been passed for its own length, so it cannot starve.
+     */
+    double computePassingSeconds() {
+      double halvingCount = passedSeconds / Math.max(demand.predictedSeconds(), servedSeconds);
+      return demand.sharesFairly()
+          ? 0
+          : getRemainingSeconds() / (PASSING_FACTOR * Math.pow(2, halvingCount));
     }
 
     /** Returns whether this query may take the slot and the memory of {@code other}. */
@@ -163,6 +179,11 @@ final class AdmissionTable {
         .min(comparingDouble(entry -> entry.rank))
         .ifPresent(
             first -> {
+              streamEntries()
+                  .filter(entry -> entry.getUserId() == first.getUserId())
+                  .min(comparingDouble(Entry::computeSortKey))
+                  .filter(entry -> !entry.equals(first))
+                  .ifPresent(entry -> entry.passedSeconds += newSeconds - nowSeconds);
               first.addService(nowSeconds, newSeconds);
               credits.addService(
                   first.getUserId(),
@@ -262,19 +283,38 @@ final class AdmissionTable {
         streamEntries().map(entry -> entry.demand.work()).reduce(Work.NONE, Work::add));
   }
 
-  /** Interleaves the users' queries. Those of one user keep the order of their sort keys. */
+  /**
+   * Interleaves the users' queries. Those of one user keep their {@link #orderOwnEntries order}.
+   */
   private List<Entry> orderEntries() {
     List<Entry> ordered = streamEntries().sorted(comparingDouble(Entry::computeSortKey)).toList();
     for (List<Entry> own :
         ordered.stream().collect(Collectors.groupingBy(Entry::getUserId)).values()) {
       double workSeconds = 0;
-      for (Entry entry : own) {
+      for (Entry entry : orderOwnEntries(own)) {
         workSeconds += entry.getRemainingSeconds();
         entry.finishTime = credits.computeFinishTime(own.getFirst().demand.user(), workSeconds);
         entry.userQueryCount = own.size();
       }
     }
     return ordered.stream().sorted(comparingDouble(entry -> entry.finishTime)).toList();
+  }
+
+  /** Takes one user's queries by sort key, and moves each before those that it may pass. */
+  private static List<Entry> orderOwnEntries(List<Entry> sorted) {
+    List<Entry> ordered = new ArrayList<>();
+    List<Double> passingSeconds = new ArrayList<>();
+    for (Entry entry : sorted) {
+      int index = ordered.size();
+      while (index > 0
+          && !entry.demand.sharesFairly()
+          && entry.getRemainingSeconds() < passingSeconds.get(index - 1)) {
+        index--;
+      }
+      ordered.add(index, entry);
+      passingSeconds.add(index, entry.computePassingSeconds());
+    }
+    return ordered;
   }
 
   /** A user's first query always fits, because its plan was made for the user's memory limit. */

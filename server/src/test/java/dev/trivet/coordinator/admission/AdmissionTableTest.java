@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTableTest {
@@ -128,11 +129,37 @@ class AdmissionTableTest {
   void anAgedLargeQueryBlocksSmallOnesUntilItRuns() {
     sendReport("a", createClaim(1, 0.5, 1));
     sendReport("b", createClaim(2, 5, 10));
-    table.advanceTime(100);
+    IntStream.rangeClosed(1, 100).forEach(table::advanceTime);
     sendReport("c", createClaim(3, 0.1, 1));
     assertThat(listRunningIds("c")).isEmpty();
     sendReport("a");
     assertThat(listRunningIds("b")).containsExactly(2L);
+  }
+
+  @Test
+  void aShortQueryPassesAnAgedBacklogOfItsUser() {
+    Claim[] claims = new Claim[50];
+    Arrays.setAll(
+        claims,
+        id -> new Claim(id, new Demand(0.1, 10, Work.NONE, false), 500, null, SuspectLock.NONE));
+    sendReport("a", claims);
+    advanceInSteps(2);
+    sendReport(
+        "b", createClaim(100, 0.1, 2), createClaim(101, 0.001, 0.07), createClaim(102, 0.1, 9));
+    assertThat(listRunningIds("b")).containsExactly(101L, 100L);
+    assertThat(getRank("b", 100)).isLessThan(getRank("a", listRunningIds("a").getFirst()));
+  }
+
+  @Test
+  void endlessShortQueriesDoNotStarveALongOne() {
+    sendReport("a", createClaim(0, 0.1, 100));
+    int seconds = 0;
+    do {
+      table.advanceTime(seconds++);
+      sendReport("b", createClaim(seconds, 0.1, 1));
+    } while (seconds < 10_000 && getRank("b", seconds) < getRank("a", 0));
+    // The bound of 100 s / 3 must halve five times, after about 200 s of aging.
+    assertThat(seconds).isBetween(650, 750);
   }
 
   @Test
@@ -162,10 +189,7 @@ class AdmissionTableTest {
   @Test
   void queriesFarBeyondTheirPredictionsFallBehindANewOne() {
     sendReport("a", createClaim(1, 0.1, 2), createClaim(2, 0.1, 2), createClaim(3, 0.1, 2));
-    for (int seconds = 1; seconds < 300; seconds++) {
-      table.advanceTime(seconds);
-      table.scheduleQueries();
-    }
+    advanceInSteps(299);
 
     sendReport("b", createClaim(4, 0.1, 2));
     assertThat(getRank("b", 4)).isLessThan(getRank("a", listRunningIds("a").getFirst()));
@@ -214,6 +238,13 @@ class AdmissionTableTest {
 
     sendReport("b");
     assertThat(table.getGrants("a").lockHolderIds()).containsExactly(2L);
+  }
+
+  private void advanceInSteps(int endSeconds) {
+    for (int seconds = 1; seconds <= endSeconds; seconds++) {
+      table.advanceTime(seconds);
+      table.scheduleQueries();
+    }
   }
 
   private void sendReport(String coordinatorId, Claim... claims) {
