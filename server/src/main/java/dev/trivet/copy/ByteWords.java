@@ -30,6 +30,24 @@ public final class ByteWords {
     return Long.numberOfTrailingZeros(flags) / Byte.SIZE;
   }
 
+  /**
+   * Returns whether a range has a byte below the space, {@code first} or {@code second}, which are
+   * ASCII. {@code data} must have seven bytes after {@code end}.
+   */
+  static boolean containsControlOr(byte[] data, int start, int end, byte first, byte second) {
+    for (int offset = start; offset < end; offset += Long.BYTES) {
+      long word = readWord(data, offset);
+      long flags =
+          ((word - LOW_BITS * ' ') & ~word & HIGH_BITS)
+              | flagZeroBytes(word ^ (LOW_BITS * first))
+              | flagZeroBytes(word ^ (LOW_BITS * second));
+      if (Long.numberOfTrailingZeros(flags) / Byte.SIZE < Math.min(Long.BYTES, end - offset)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The lowest flag is exact. A borrow may set wrong ones above it. */
   private static long flagZeroBytes(long word) {
     return (word - LOW_BITS) & ~word & HIGH_BITS;

@@ -11,6 +11,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.columnar.VectorBuilder;
+import dev.trivet.expression.text.TextBuffer;
 import dev.trivet.expression.text.TextFormat;
 import dev.trivet.expression.value.Constants;
 import dev.trivet.expression.value.TypeRanges;
@@ -33,33 +34,40 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
   /** Writes the column count, then each field. */
   public static void writeRow(List<ValueCodec> codecs, Batch batch, int row, ByteBuf output) {
     output.writeShort(codecs.size());
+    TextBuffer text = new TextBuffer();
     for (int column = 0; column < codecs.size(); column++) {
-      codecs.get(column).writeField(batch.getColumn(column), row, output);
+      codecs.get(column).writeField(batch.getColumn(column), row, output, text);
     }
   }
 
   /** Writes one value after its length, which is -1 for NULL. */
   public void writeField(Vector vector, int row, ByteBuf output) {
+    writeField(vector, row, output, new TextBuffer());
+  }
+
+  private void writeField(Vector vector, int row, ByteBuf output, TextBuffer text) {
     int lengthIndex = output.writerIndex();
     output.writeInt(-1);
     if (!vector.isNull(row)) {
-      writeValue(vector, row, output);
+      writeValue(vector, row, output, text);
       output.setInt(lengthIndex, output.writerIndex() - lengthIndex - Integer.BYTES);
     }
   }
 
-  /** Returns a value's text. A row of long values can be canceled between them. */
-  static byte[] formatText(TextFormat format, Vector vector, int row) {
-    byte[] text = format.formatBytes(vector, row);
-    if (text.length >= MIN_CHECKPOINT_BYTES) {
+  /** Appends a value's text. A row of long values can be canceled between them. */
+  static void appendText(TextFormat format, Vector vector, int row, TextBuffer output) {
+    int start = output.getLength();
+    format.appendText(vector, row, output);
+    if (output.getLength() - start >= MIN_CHECKPOINT_BYTES) {
       TimeSlice.checkpoint();
     }
-    return text;
   }
 
-  private void writeValue(Vector vector, int row, ByteBuf output) {
+  private void writeValue(Vector vector, int row, ByteBuf output, TextBuffer text) {
     if (usesText()) {
-      output.writeBytes(formatText(textFormat, vector, row));
+      appendText(textFormat, vector, row, text);
+      output.writeBytes(text.getData(), 0, text.getLength());
+      text.clear();
       return;
     }
     DataType type = textFormat.type();

@@ -4,13 +4,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.Vector;
+import dev.trivet.expression.text.TextFormat;
+import dev.trivet.expression.value.Constants;
+import dev.trivet.plan.Expression.Constant;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CopyFormatTest {
@@ -79,6 +91,40 @@ class CopyFormatTest {
         .hasMessage("COPY format \"json\" is not supported");
     assertThatThrownBy(() -> CopyFormat.parse(Map.of("delimiter", "ab")))
         .hasMessageContaining("single one-byte character");
+  }
+
+  @Test
+  void writtenRecordsReadBackUnchanged() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> parts =
+        List.of(
+            "\t", "\n", "\r", "\013", "\001", "\\", "\"", ",", ";", "\\.", "\\N", "NA", "é", "a",
+            "1234567", " ");
+    CopyFormat custom = CopyFormat.parse(Map.of("format", "csv", "null", "NA", "delimiter", ";"));
+    List<TextFormat> columns =
+        Collections.nCopies(2, new TextFormat(DataType.TEXT, ZoneOffset.UTC));
+    for (int trial = 0; trial < 6000; trial++) {
+      CopyFormat format = List.of(TEXT, CSV, custom).get(trial % 3);
+      List<String> values =
+          Stream.generate(
+                  () ->
+                      random
+                          .ints(random.nextInt(6), 0, parts.size())
+                          .mapToObj(parts::get)
+                          .collect(Collectors.joining()))
+              .limit(2)
+              .toList();
+      Vector[] vectors =
+          values.stream()
+              .map(value -> Constants.toVector(Constant.ofString(DataType.TEXT, value)))
+              .toArray(Vector[]::new);
+      ByteArrayOutputStream output = new ByteArrayOutputStream();
+      format
+          .openWriter(List.of("a", "b"), columns, (line, length) -> output.write(line, 0, length))
+          .writeRows(new Batch(1, vectors));
+      assertThat(readRecords(format, new ByteArrayInputStream(output.toByteArray())))
+          .containsExactly("1: [%s][%s]".formatted(values.getFirst(), values.getLast()));
+    }
   }
 
   private static void assertRecordsAtEverySplit(

@@ -8,8 +8,6 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.expression.datetime.DateTimes;
 import dev.trivet.expression.value.NumericMath;
 import java.time.LocalDate;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Prints the most common values without creating a String. The counterpart of {@link AsciiParser}.
@@ -19,75 +17,98 @@ final class AsciiPrinter {
   private static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
   private static final byte[] TIMESTAMP_TEMPLATE = "0000-00-00 00:00:00".getBytes(US_ASCII);
   private static final int DATE_LENGTH = 10;
+  private static final byte[] DIGIT_PAIRS = createDigitPairs();
 
   private AsciiPrinter() {}
 
-  /** Returns the text of a value of {@code type}, or null if it needs the general printer. */
-  static byte @Nullable [] print(DataType type, long value) {
+  /** Appends a value of {@code type}, or returns false if it needs the general printer. */
+  static boolean tryPrint(DataType type, long value, TextBuffer output) {
     return switch (type.kind()) {
-      case SMALLINT, INTEGER, BIGINT, DECIMAL -> printNumber(value, type.scale());
-      case DATE -> printDate(value, DATE_LENGTH);
-      case TIMESTAMP -> printTimestamp(value);
-      default -> null;
+      case SMALLINT, INTEGER, BIGINT, DECIMAL -> tryPrintNumber(value, type.scale(), output);
+      case DATE -> tryPrintDate(value, DATE_LENGTH, output);
+      case TIMESTAMP -> tryPrintTimestamp(value, output);
+      default -> false;
     };
   }
 
-  private static byte @Nullable [] printNumber(long unscaled, int scale) {
+  private static boolean tryPrintNumber(long unscaled, int scale, TextBuffer output) {
     if (unscaled == Long.MIN_VALUE) {
-      return null;
+      return false;
+    }
+    if (unscaled < 0) {
+      output.appendByte('-');
     }
     long magnitude = Math.abs(unscaled);
-    int digitCount = scale + 1;
-    while (digitCount <= DataType.MAX_LONG_PRECISION
-        && magnitude >= NumericMath.getPowerOfTen(digitCount)) {
-      digitCount++;
-    }
-    int start = unscaled < 0 ? 1 : 0;
+    int digitCount = Math.max(scale + 1, countDigits(magnitude));
+    int start = output.extend(scale == 0 ? digitCount : digitCount + 1);
     int point = start + digitCount - scale;
-    byte[] text = new byte[scale == 0 ? point : point + 1 + scale];
-    text[0] = '-';
+    byte[] text = output.getData();
     if (scale > 0) {
       text[point] = '.';
-      magnitude = writeDigits(magnitude, text, point + 1, text.length);
+      magnitude = writeDigits(magnitude, text, point + 1, point + 1 + scale);
     }
     writeDigits(magnitude, text, start, point);
-    return text;
+    return true;
   }
 
-  private static byte @Nullable [] printDate(long day, int length) {
+  /** Returns 0 for 0. The bit count times 1233 / 4096, about log10(2), is at most one too low. */
+  private static int countDigits(long magnitude) {
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(magnitude)) * 1233) >>> 12;
+    return estimate + (magnitude >= NumericMath.getPowerOfTen(estimate) ? 1 : 0);
+  }
+
+  private static boolean tryPrintDate(long day, int length, TextBuffer output) {
     if (day < FIRST_DAY || day > LAST_DAY) {
-      return null;
+      return false;
     }
     LocalDate date = LocalDate.ofEpochDay(day);
-    byte[] text = Arrays.copyOf(TIMESTAMP_TEMPLATE, length);
-    writeDigits(date.getYear(), text, 0, 4);
-    writeDigits(date.getMonthValue(), text, 5, 7);
-    writeDigits(date.getDayOfMonth(), text, 8, 10);
-    return text;
+    int start = output.getLength();
+    output.appendBytes(TIMESTAMP_TEMPLATE, 0, length);
+    byte[] text = output.getData();
+    writeDigits(date.getYear(), text, start, start + 4);
+    writeDigits(date.getMonthValue(), text, start + 5, start + 7);
+    writeDigits(date.getDayOfMonth(), text, start + 8, start + 10);
+    return true;
   }
 
-  private static byte @Nullable [] printTimestamp(long microseconds) {
-    if (microseconds % MICROSECONDS_PER_SECOND != 0) {
-      return null;
+  private static boolean tryPrintTimestamp(long microseconds, TextBuffer output) {
+    int start = output.getLength();
+    long day = Math.floorDiv(microseconds, MICROSECONDS_PER_DAY);
+    if (microseconds % MICROSECONDS_PER_SECOND != 0
+        || !tryPrintDate(day, TIMESTAMP_TEMPLATE.length, output)) {
+      return false;
     }
-    byte[] text =
-        printDate(Math.floorDiv(microseconds, MICROSECONDS_PER_DAY), TIMESTAMP_TEMPLATE.length);
-    if (text != null) {
-      long seconds = DateTimes.getTimeOfDay(microseconds) / MICROSECONDS_PER_SECOND;
-      writeDigits(seconds / 3600, text, 11, 13);
-      writeDigits(seconds / 60 % 60, text, 14, 16);
-      writeDigits(seconds % 60, text, 17, 19);
-    }
-    return text;
+    long seconds = DateTimes.getTimeOfDay(microseconds) / MICROSECONDS_PER_SECOND;
+    byte[] text = output.getData();
+    writeDigits(seconds / 3600, text, start + 11, start + 13);
+    writeDigits(seconds / 60 % 60, text, start + 14, start + 16);
+    writeDigits(seconds % 60, text, start + 17, start + 19);
+    return true;
   }
 
   /** Fills a range with the lowest digits of {@code value}, and returns the remaining digits. */
   private static long writeDigits(long value, byte[] text, int start, int end) {
     long remaining = value;
-    for (int offset = end - 1; offset >= start; offset--) {
-      text[offset] = (byte) ('0' + remaining % 10);
+    int offset = end;
+    for (; offset - start >= 2; offset -= 2) {
+      int pairIndex = 2 * (int) (remaining % 100);
+      remaining /= 100;
+      text[offset - 2] = DIGIT_PAIRS[pairIndex];
+      text[offset - 1] = DIGIT_PAIRS[pairIndex + 1];
+    }
+    if (offset > start) {
+      text[start] = (byte) ('0' + remaining % 10);
       remaining /= 10;
     }
     return remaining;
+  }
+
+  private static byte[] createDigitPairs() {
+    byte[] pairs = new byte[200];
+    for (int value = 0; value < 100; value++) {
+      pairs[2 * value] = (byte) ('0' + value / 10);
+      pairs[2 * value + 1] = (byte) ('0' + value % 10);
+    }
+    return pairs;
   }
 }

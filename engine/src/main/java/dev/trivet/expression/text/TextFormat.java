@@ -89,17 +89,26 @@ public record TextFormat(DataType type, ZoneId zone) {
 
   /** Returns the UTF-8 text of a non-NULL row. */
   public byte[] formatBytes(Vector vector, int row) {
+    TextBuffer text = new TextBuffer();
+    appendText(vector, row, text);
+    return text.removeSuffix(0);
+  }
+
+  /** Appends the UTF-8 text of a non-NULL row to {@code output}. */
+  public void appendText(Vector vector, int row, TextBuffer output) {
     if (type.kind() == Kind.VARCHAR || type.kind() == Kind.TEXT) {
-      return ((ByteStringVector) vector).copyValue(row);
+      ByteStringVector strings = (ByteStringVector) vector;
+      output.appendBytes(strings.data(), strings.getStart(row), strings.getEnd(row));
+    } else if (type.kind() == Kind.UUID) {
+      output.appendBytes(UuidText.format((ByteStringVector) vector, row));
+    } else {
+      boolean fitsLong =
+          vector instanceof LongVector
+              || (type.kind() == Kind.DECIMAL && WideDecimals.fitsLong(vector, row));
+      if (!fitsLong || !AsciiPrinter.tryPrint(type, WideDecimals.readLong(vector, row), output)) {
+        output.appendBytes(format(vector, row).getBytes(UTF_8));
+      }
     }
-    if (type.kind() == Kind.UUID) {
-      return UuidText.format((ByteStringVector) vector, row);
-    }
-    boolean fitsLong =
-        vector instanceof LongVector
-            || (type.kind() == Kind.DECIMAL && WideDecimals.fitsLong(vector, row));
-    byte[] text = fitsLong ? AsciiPrinter.print(type, WideDecimals.readLong(vector, row)) : null;
-    return text != null ? text : format(vector, row).getBytes(UTF_8);
   }
 
   private void parseString(String text, VectorBuilder builder) {
