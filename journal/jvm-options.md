@@ -137,3 +137,16 @@ without an ahead-of-time cache, on a loaded machine, once for each row. The cell
 | The same without type profiles | 12.1, 11.6 | 3.4, 4.6 | 2.2, 4.6 |
 | Both limits 1 | 11.9, 10.5 | 3.9, 3.6 | 3.6, 4.2 |
 | Defaults again | 11.9, 10.6 | 3.9, 3.7 | 3.4, 4.5 |
+
+## Inlining on large workers
+
+A profile showed `VarHandle` accesses that `-XX:MaxInlineLevel=6` had kept from being inlined, and the limits had been chosen for 240 small
+JVMs. The guess that large workers would gain from the JVM's defaults was wrong. These are q02, q05, q07, q11 and q12 in all on `eighth-14`, at
+scale factor 110 and seed 7, cached, in their second pass after a start. The two versions ran alternately on a quiet machine, with verified answers.
+
+| Inlining | Seconds | CPU seconds of all nodes |
+|---|---|---|
+| **Limited, as before** | 33.5, 32.7, 32.5 | 728, 682, 690 |
+| The JVM's defaults | 35.2, 33.8, 34.9 | 754, 739, 764 |
+
+The first pass was 19 to 29% slower with the defaults. The third pass, which measures only the operators, was no faster either.

@@ -33,3 +33,12 @@ time fell from 0.69 to 0.43 s, in one profile each on a loaded machine, for at m
 
 Only a block of up to 8 KB before compression travels with the worker's reply, which no throttle charges. Untried: a
 frame for each column, and sending a small table's strings once in place of once for each worker.
+
+## Printing without objects
+
+`COPY TO` made an array for each value, and escaped it byte by byte into a checked buffer. Values now go straight into the line, which is searched
+for special bytes a word at a time. 8M rows like q03's went into `psql`, with the coordinator, two workers and the client on two cores of a busy machine.
+The four warm runs took 8.0 to 10.1 s before, and 6.4 to 8.6 s after; the versions did not alternate.
+
+That is far from 5M rows a second. One thread still prints all rows, and has about two thirds of the coordinator's 0.46 CPU-µs a row in that setting.
+`psql` needs only 0.07. The next step is to print batches on several threads, into whole messages.

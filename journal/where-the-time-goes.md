@@ -79,3 +79,9 @@ The main job is those joins as traffic: 200 arrivals at 40 an hour beside 20 loa
 
 No speed work was done. The machines are busy, so the next step is less work: first the CPU time outside operators, and then the operators of q02, q07 and q11.
 240 JVMs on 32 cores magnify the first, so it should be measured on separate machines before it is optimized. The random layout, overload and faults are not in this table.
+
+# The waits on many machines
+
+**The question.** On `eighth-240`, why are the CPUs idle for two thirds of a heavy join: a slower machine, credit windows, round trips, or the
+tunneled network's own limit? `eighth-14` cannot answer it, because there the same joins take only 1.4 times their limit. Windows and messages shrink
+with the number of peers, so the run needs all 240 workers, with two cores each.
