@@ -52,9 +52,14 @@ All machines start at once, so each picks at random among the first few unclaime
 
 ### The size of a part
 
-A part is one load, and so one section in every bucket. Sections need no merge above 256 MB, which is at most five loads of `sales` at full size.
-All machines would have to write to one load, whose staged rows take twice their stored size, and which one dead machine would abort. Parts that are
-ranges of buckets would give such sections, but the generator would have to know the engine's hash, and each machine would test the key of every row.
+A part is one load, and writes one section to each bucket for which it has rows. Staged rows take twice their stored size, so with 240 machines a part
+can be about a thousandth of the data.
 
-So a part is a range of time. A quarter of a worker's share keeps the staged rows near half of the final size, and at full size gives each section
-234,000 rows: about 970 loads, of which about 680 are of `sales`. No two loads of a table overlap in time but at their ends.
+| Parts | Sections of `sales` in a bucket at full size | Cost |
+|---|---|---|
+| Ranges of time (the first version, `dcc34f07`; still used for the random layout) | 680 of 2 MB | Compaction rewrites the table, up to twice. Without it, a column's run on a disk is shorter than a seek. |
+| A few loads that all machines write together (not built) | 7 of 185 MB | Staged rows cannot be withdrawn, so a dead machine aborts a tenth of the work, and a slow one cannot be repeated. |
+| **Four ranges of time, each cut into ranges of buckets** | 4 of 320 MB | A part hashes the key of every id of its range: 170 hashes for each basket. The generator must know the key's hash. |
+
+The third was first rejected as too costly, by an estimate that assumed one range of time. It also needed a change to compaction, which merged any 8 loads of similar
+size, even if they had no bucket in common. A user's files are seldom divided by bucket, so a user's parallel load behaves like the first row.

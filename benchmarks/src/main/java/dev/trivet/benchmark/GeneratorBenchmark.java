@@ -1,8 +1,11 @@
 package dev.trivet.benchmark;
 
+import dev.trivet.benchmark.DatasetLoader.Layout;
 import dev.trivet.benchmark.Workload.Table;
 import dev.trivet.benchmark.generator.IdRange;
+import dev.trivet.benchmark.generator.PartSize;
 import dev.trivet.benchmark.generator.TableGenerator;
+import dev.trivet.benchmark.generator.TablePart;
 import dev.trivet.benchmark.oracle.Oracle;
 import dev.trivet.benchmark.oracle.OraclePart;
 import dev.trivet.benchmark.oracle.PartialResult;
@@ -23,19 +26,28 @@ import java.util.stream.IntStream;
 public record GeneratorBenchmark(SiltmarkWorkload workload, PrintWriter output) {
   private static final long SAMPLE_ROW_COUNT = 50_000_000;
 
+  /** The samples come from the customer's parts, so they include the selection of buckets. */
+  private static final int WORKER_COUNT = 240;
+
   /** The variants' filters make the common scan's weeks differ, so a sample covers every year. */
   private static final int SAMPLE_TASK_COUNT = 6;
 
   public void printReport() {
     output.printf("%-14s %16s %12s %12s%n", "table", "rows", "cpu_s", "us_per_row");
+    PartSize partSize = PartSize.chooseSize(workload, Layout.KEYED, WORKER_COUNT);
     long totalRowCount = 0;
     double generatorSeconds = 0;
     for (Table table : workload.getTables()) {
       TableGenerator generator = workload.createGenerator(table.name());
-      List<IdRange> ranges = generator.splitIds(generator.getIds(), SAMPLE_ROW_COUNT);
+      TablePart part = partSize.splitTable(generator).getLast();
+      IdRange sample = part.generator().splitIds(part.ids(), SAMPLE_ROW_COUNT).getLast();
       double startSeconds = getCpuSeconds();
-      long rowCount = ranges.size() * countRows(generator.openReader(ranges.getLast()));
-      double seconds = ranges.size() * (getCpuSeconds() - startSeconds);
+      long sampleRowCount = countRows(part.generator().openReader(sample));
+      long rowCount = generator.estimateRowCount(generator.getIds());
+      double seconds =
+          (getCpuSeconds() - startSeconds)
+              * (double) rowCount
+              / (double) Math.max(1, sampleRowCount);
       printLine(table.name(), rowCount, seconds);
       totalRowCount += rowCount;
       generatorSeconds += seconds;

@@ -47,7 +47,7 @@ final class LoadPartsCommand implements Callable<Integer> {
       names = "--part-rows",
       paramLabel = "N",
       description =
-          "The most rows of one load. The first machine's value holds. Default: a quarter of a worker's share, and at least 1.6 million for each worker.")
+          "The most rows of one load. The first machine's value holds. Default: a quarter of a worker's share.")
   @Nullable Long partRowCount;
 
   @Option(
@@ -84,9 +84,7 @@ final class LoadPartsCommand implements Callable<Integer> {
         url.contains("load_balance_hosts")
             ? url
             : url + (url.contains("?") ? "&" : "?") + "load_balance_hosts=random";
-    PartPlan plan =
-        PartPlan.createPlanOnce(
-            balancedUrl, workload, layout, partRowCount == null ? 0 : partRowCount);
+    PartPlan plan = PartPlan.createPlanOnce(balancedUrl, workload, layout, partRowCount);
     new PartLoader(
             plan,
             threadCount,

@@ -13,6 +13,7 @@ import dev.trivet.loader.FileOptions;
 import dev.trivet.loader.LoadRequest;
 import dev.trivet.loader.LoadResult;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.MatchResult;
@@ -30,19 +31,24 @@ public final class TableGenerator {
   /** The loader's threads take splits of this size in turn, so they end together. */
   private static final int ROWS_PER_SPLIT = 250_000;
 
+  private static final Set<String> SHELF_TABLES = Set.of("store_prices", "inventory");
+
   private record Source(long idCount, double rowsPerId, ObjLongConsumer<SiltmarkRows> addRows) {}
 
   private final Siltmark siltmark;
   private final Table table;
   private final Source source;
   private final boolean repeatsBaskets;
+  private final BucketRange buckets;
   private final List<MatchResult> columns;
 
   public TableGenerator(Siltmark siltmark, Table table) {
-    this(siltmark, table, false);
+    this(siltmark, table, false, BucketRange.ALL);
   }
 
-  private TableGenerator(Siltmark siltmark, Table table, boolean repeatsBaskets) {
+  private TableGenerator(
+      Siltmark siltmark, Table table, boolean repeatsBaskets, BucketRange buckets) {
+    this.buckets = buckets;
     this.siltmark = siltmark;
     this.table = table;
     this.repeatsBaskets = repeatsBaskets;
@@ -52,7 +58,12 @@ public final class TableGenerator {
 
   /** Returns a generator of the same rows under the basket ids of new sales. */
   public TableGenerator withRepeatedBaskets() {
-    return new TableGenerator(siltmark, table, true);
+    return new TableGenerator(siltmark, table, true, buckets);
+  }
+
+  /** Returns a generator that omits the rows of all other buckets. */
+  TableGenerator withBuckets(BucketRange newBuckets) {
+    return new TableGenerator(siltmark, table, repeatsBaskets, newBuckets);
   }
 
   public String getTableName() {
@@ -72,7 +83,7 @@ public final class TableGenerator {
   }
 
   public long estimateRowCount(IdRange ids) {
-    return Math.round(ids.getSize() * source.rowsPerId);
+    return Math.round(ids.getSize() * source.rowsPerId * buckets.getFraction());
   }
 
   /** Divides {@code ids} into the fewest equal ranges of at most about {@code maxRowCount} rows. */
@@ -84,11 +95,13 @@ public final class TableGenerator {
   public BatchReader openReader(IdRange ids) {
     RowBuffer buffer = new RowBuffer(columns.size());
     SiltmarkRows rows = new SiltmarkRows(siltmark, buffer, repeatsBaskets);
-    long[] nextId = {ids.start()};
+    IdSelector selector =
+        new IdSelector(ids, buckets, SHELF_TABLES.contains(table.name()) ? siltmark : null);
     return () -> {
-      while (nextId[0] < ids.end()
-          && buffer.getRowCount() <= RowBuffer.ROW_CAPACITY - Baskets.MAX_LINE_COUNT) {
-        source.addRows.accept(rows, nextId[0]++);
+      for (long id;
+          buffer.getRowCount() <= RowBuffer.ROW_CAPACITY - Baskets.MAX_LINE_COUNT
+              && (id = selector.takeId()) != IdSelector.END; ) {
+        source.addRows.accept(rows, id);
       }
       return buffer.getRowCount() == 0 ? null : buffer.takeBatch();
     };

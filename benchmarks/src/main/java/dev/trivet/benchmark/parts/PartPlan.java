@@ -1,5 +1,6 @@
 package dev.trivet.benchmark.parts;
 
+import dev.trivet.benchmark.Answer;
 import dev.trivet.benchmark.Dataset;
 import dev.trivet.benchmark.DatasetLoader;
 import dev.trivet.benchmark.DatasetLoader.Layout;
@@ -8,10 +9,11 @@ import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.OracleReference;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.Workload.Table;
-import dev.trivet.benchmark.generator.IdRange;
-import dev.trivet.benchmark.generator.TableGenerator;
+import dev.trivet.benchmark.generator.PartSize;
+import dev.trivet.benchmark.generator.TablePart;
 import dev.trivet.benchmark.oracle.Oracle;
 import dev.trivet.benchmark.oracle.OraclePart;
+import dev.trivet.columnar.KeyHasher;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.loader.SqlUrl;
@@ -21,49 +23,50 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of a dataset. The first machine records their size, so that all agree on them. */
 public final class PartPlan {
-  /**
-   * With one machine for each worker, a quarter of the rows is then staged at a time, and the last
-   * parts take a quarter of the time.
-   */
-  private static final int PARTS_PER_WORKER = 4;
-
-  /** A part then gives each of a worker's 8 buckets a full row group. */
-  private static final long MIN_ROWS_PER_WORKER = 8 * 200_000;
+  /** Machines with other versions would divide the work differently. */
+  private static final String VERSION = "oracle " + Oracle.VERSION + ", hash " + KeyHasher.VERSION;
 
   private final String url;
   private final SiltmarkWorkload workload;
   private final OracleReference oracle;
-  private final long partRowCount;
+  private final PartSize partSize;
 
-  private PartPlan(String url, SiltmarkWorkload workload, Dataset dataset, long partRowCount) {
+  private PartPlan(String url, SiltmarkWorkload workload, Dataset dataset, PartSize partSize) {
     this.url = url;
     this.workload = workload;
-    this.partRowCount = partRowCount;
+    this.partSize = partSize;
     oracle = dataset.findOracle().orElseThrow();
   }
 
   /**
    * Returns the cluster's plan, and first creates it and all tables if there is none.
    *
-   * @param partRowCount the most rows of a part in a new plan; 0 derives it from the worker count
+   * @param partRowCount the most rows of a part in a new plan; null derives it from the worker
+   *     count
    */
   public static PartPlan createPlanOnce(
-      String url, SiltmarkWorkload workload, Layout layout, long partRowCount) throws SQLException {
+      String url, SiltmarkWorkload workload, Layout layout, @Nullable Long partRowCount)
+      throws SQLException {
     Dataset dataset = Dataset.prepare(workload, FileCache.DEFAULT_DIRECTORY);
-    long rowCount = partRowCount > 0 ? partRowCount : choosePartRowCount(url, workload);
+    PartSize size = PartSize.chooseSize(workload, layout, countWorkers(url));
     boolean _ =
         new DatasetLoader(url, dataset, layout)
             .createSchemaOnce(
                 List.of(
                     PartQueue.CREATE_TABLE,
                     ResultTable.CREATE_TABLE,
-                    "CREATE TABLE benchmark_parts (part_row_count BIGINT, oracle_version INTEGER)",
-                    "INSERT INTO benchmark_parts VALUES (%d, %d)"
-                        .formatted(rowCount, Oracle.VERSION)));
+                    "CREATE TABLE benchmark_parts (max_row_count BIGINT, bucket_count INTEGER, version TEXT)",
+                    "INSERT INTO benchmark_parts VALUES (%d, %d, '%s')"
+                        .formatted(
+                            Objects.requireNonNullElse(partRowCount, size.maxRowCount()),
+                            size.bucketCount(),
+                            VERSION)));
     return findPlan(url, dataset)
         .orElseThrow(
             () ->
@@ -80,19 +83,19 @@ public final class PartPlan {
               == null) {
         return Optional.empty();
       }
-      List<String> rowCounts =
-          Jdbc.queryStrings(
-              connection,
-              "SELECT part_row_count FROM benchmark_parts WHERE oracle_version = "
-                  + Oracle.VERSION);
-      if (rowCounts.isEmpty()) {
+      List<@Nullable String> row =
+          Answer.fetch(connection, "TABLE benchmark_parts").rows().getFirst();
+      if (!VERSION.equals(row.getLast())) {
         throw new TrivetException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the cluster's parts are not from version %d of the oracle; load a new cluster"
-                .formatted(Oracle.VERSION));
+            "the cluster's parts have version \"%s\", not \"%s\"; use the build that loaded it"
+                .formatted(row.getLast(), VERSION));
       }
-      return Optional.of(
-          new PartPlan(url, workload, dataset, Long.parseLong(rowCounts.getFirst())));
+      PartSize size =
+          new PartSize(
+              Long.parseLong(String.valueOf(row.get(0))),
+              Integer.parseInt(String.valueOf(row.get(1))));
+      return Optional.of(new PartPlan(url, workload, dataset, size));
     }
   }
 
@@ -120,16 +123,19 @@ public final class PartPlan {
   List<Part> listParts() {
     List<Part> parts = new ArrayList<>();
     for (Table table : workload.getTables()) {
-      TableGenerator generator = workload.createGenerator(table.name());
-      List<IdRange> ranges = generator.splitIds(generator.getIds(), partRowCount);
-      for (int index = 0; index < ranges.size(); index++) {
-        IdRange ids = ranges.get(index);
+      List<TablePart> tableParts = partSize.splitTable(workload.createGenerator(table.name()));
+      // One size for all keeps a table's parts in order, so that they reach all buckets evenly.
+      long rowCount = tableParts.getFirst().estimateRowCount();
+      for (int index = 0; index < tableParts.size(); index++) {
+        TablePart part = tableParts.get(index);
         parts.add(
             new Part(
                 table.name() + "-" + index,
-                generator.estimateRowCount(ranges.getFirst()),
+                rowCount,
                 (label, threadCount) ->
-                    !generator.loadRows(url, ids, label, threadCount).alreadyCommitted()));
+                    !part.generator()
+                        .loadRows(url, part.ids(), label, threadCount)
+                        .alreadyCommitted()));
       }
     }
     parts.sort(Comparator.comparingLong(part -> -part.rowCount()));
@@ -150,18 +156,10 @@ public final class PartPlan {
                     index, OracleReference.computeResult(List.of(part), threadCount), label));
   }
 
-  private static long choosePartRowCount(String url, SiltmarkWorkload workload)
-      throws SQLException {
-    long workerCount;
+  private static int countWorkers(String url) throws SQLException {
     try (Connection connection = SqlUrl.parse(url).connect()) {
       String sql = "SELECT node_id FROM system.nodes WHERE role = 'worker'";
-      workerCount = Math.max(1, Jdbc.queryStrings(connection, sql).size());
+      return Math.max(1, Jdbc.queryStrings(connection, sql).size());
     }
-    long rowCount =
-        workload.getTables().stream()
-            .map(table -> workload.createGenerator(table.name()))
-            .mapToLong(generator -> generator.estimateRowCount(generator.getIds()))
-            .sum();
-    return Math.max(MIN_ROWS_PER_WORKER * workerCount, rowCount / (PARTS_PER_WORKER * workerCount));
   }
 }

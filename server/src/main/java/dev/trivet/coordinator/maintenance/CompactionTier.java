@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.maintenance;
 
 import dev.trivet.storage.table.StoredLoad;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -37,9 +38,10 @@ enum CompactionTier {
    */
   List<StoredLoad> chooseSources(List<StoredLoad> loads, boolean isQuiet) {
     List<StoredLoad> candidates =
-        loads.stream()
-            .filter(load -> findTier(load) == this && load.getSectionBytes() <= maxSectionBytes)
-            .toList();
+        selectOverlappingLoads(
+            loads.stream()
+                .filter(load -> findTier(load) == this && load.getSectionBytes() <= maxSectionBytes)
+                .toList());
     List<StoredLoad> smallest =
         candidates.stream()
             .sorted(Comparator.comparingLong(StoredLoad::rowCount))
@@ -53,6 +55,29 @@ enum CompactionTier {
     List<StoredLoad> tiny =
         candidates.stream().filter(StoredLoad::isTiny).limit(MAX_SOURCE_COUNT).toList();
     return isQuiet && tiny.size() > 1 ? tiny : List.of();
+  }
+
+  /**
+   * Keeps the loads that have rows in the bucket with the most sections, since merging loads of
+   * different buckets joins no sections. Tiny loads stay too: it is their count that costs.
+   */
+  private static List<StoredLoad> selectOverlappingLoads(List<StoredLoad> loads) {
+    int[] buckets =
+        loads.stream()
+            .filter(load -> !load.isTiny())
+            .flatMapToInt(load -> load.buckets().stream())
+            .toArray();
+    int[] sectionCounts = new int[Arrays.stream(buckets).max().orElse(0) + 1];
+    int busiestBucket = 0;
+    for (int bucket : buckets) {
+      if (++sectionCounts[bucket] > sectionCounts[busiestBucket]) {
+        busiestBucket = bucket;
+      }
+    }
+    int sharedBucket = busiestBucket;
+    return loads.stream()
+        .filter(load -> load.isTiny() || load.buckets().contains(sharedBucket))
+        .toList();
   }
 
   /** The limit on the total size bounds the time and the temporary space of one merge. */

@@ -63,6 +63,23 @@ class CompactorTest {
         .hasSize(10);
   }
 
+  @Test
+  void loadsMergeOnlyWithThoseOfTheSameBucketUnlessTheyAreTiny() {
+    List<StoredLoad> loads = new ArrayList<>();
+    for (int id = 0; id < 70; id++) {
+      loads.add(createLoad(id, 100_000, id % 10));
+    }
+    assertThat(CompactionTier.SMALL.chooseSources(loads, true)).isEmpty();
+
+    loads.add(createLoad(70, 100_000, 6));
+    assertThat(CompactionTier.SMALL.chooseSources(loads, true))
+        .hasSize(8)
+        .allMatch(load -> load.buckets().contains(6));
+
+    List<StoredLoad> tiny = IntStream.range(0, 8).mapToObj(id -> createLoad(id, 1, id)).toList();
+    assertThat(CompactionTier.SMALL.chooseSources(tiny, false)).isEqualTo(tiny);
+  }
+
   /** Replaces the chosen loads, if any, with their merge, and returns its row count. */
   private static long mergeOnce(CompactionTier tier, List<StoredLoad> loads, int mergedId) {
     List<StoredLoad> sources = tier.chooseSources(loads, false);
@@ -74,6 +91,10 @@ class CompactorTest {
   }
 
   private static StoredLoad createLoad(long id, long rowCount) {
-    return new StoredLoad(id, rowCount, BucketSet.of(IntStream.of(0)), 1, 8 * rowCount);
+    return createLoad(id, rowCount, 0);
+  }
+
+  private static StoredLoad createLoad(long id, long rowCount, int bucket) {
+    return new StoredLoad(id, rowCount, BucketSet.of(IntStream.of(bucket)), 1, 8 * rowCount);
   }
 }

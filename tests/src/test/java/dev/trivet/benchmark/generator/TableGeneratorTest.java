@@ -8,10 +8,17 @@ import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.Workload.Table;
 import dev.trivet.benchmark.siltmark.Siltmark;
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.BatchReader;
+import dev.trivet.columnar.KeyHasher;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +44,43 @@ class TableGeneratorTest {
     assertThat(
             Siltmark.VERSION + " " + Answer.ofExactRows(List.of(), checksums).toChecksum().rows())
         .isEqualTo("2 [[13, 8bd783033aa32275]]");
+  }
+
+  @Test
+  void partsHaveEachRowOnceAndGiveEachBucketFourSections() throws SQLException {
+    SiltmarkWorkload workload = new SiltmarkWorkload(0.004, 1);
+    int bucketCount = 40;
+    for (String table : List.of("sales", "baskets", "lots", "inventory", "returns")) {
+      TableGenerator generator = workload.createGenerator(table);
+      long partRowCount = generator.estimateRowCount(generator.getIds()) / 11;
+      List<TablePart> parts = new PartSize(partRowCount, bucketCount).splitTable(generator);
+      assertThat(parts).hasSize(12);
+      List<List<@Nullable String>> rows = new ArrayList<>();
+      int[] sectionCounts = new int[bucketCount];
+      for (TablePart part : parts) {
+        rows.addAll(fetchAnswer(part.ids(), "FROM " + table, part.generator()).rows());
+        findBuckets(part, table.equals("inventory") ? 3 : 1, bucketCount)
+            .forEach(bucket -> sectionCounts[bucket]++);
+      }
+      assertThat(Answer.ofExactRows(List.of(), rows).toChecksum())
+          .isEqualTo(fetchAnswer(generator.getIds(), "FROM " + table, generator).toChecksum());
+      assertThat(Arrays.stream(sectionCounts).max()).as(table).hasValue(4);
+    }
+  }
+
+  /** The distribution key is the first {@code keyCount} columns. */
+  private static Set<Integer> findBuckets(TablePart part, int keyCount, int bucketCount) {
+    KeyHasher hasher =
+        new KeyHasher(
+            part.generator().getColumnTypes().subList(0, keyCount),
+            IntStream.range(0, keyCount).toArray());
+    Set<Integer> buckets = new HashSet<>();
+    BatchReader reader = part.generator().openReader(part.ids());
+    for (Batch batch; (batch = reader.read()) != null; ) {
+      Arrays.stream(hasher.hash(batch), 0, batch.rowCount())
+          .forEach(hash -> buckets.add(KeyHasher.getBucket(hash, bucketCount)));
+    }
+    return buckets;
   }
 
   @Test

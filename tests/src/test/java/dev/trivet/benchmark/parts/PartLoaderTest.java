@@ -138,7 +138,7 @@ class PartLoaderTest {
   }
 
   private PartQueue createQueue() throws SQLException {
-    PartPlan plan = PartPlan.createPlanOnce(cluster.getUrl(), WORKLOAD, Layout.KEYED, 50_000);
+    PartPlan plan = PartPlan.createPlanOnce(cluster.getUrl(), WORKLOAD, Layout.KEYED, 50_000L);
     return new PartQueue(cluster.getUrl(), plan.listParts());
   }
 
