@@ -79,6 +79,7 @@ public final class Domains {
       case Values values -> putProjections(domains, values.outputs(), values.rows());
       case Union union -> putUnion(domains, union);
       case Join join -> putJoin(domains, join);
+      case PlanNode.Shared shared -> domains.putAll(deriveDomains(shared.toProjection()));
       case Unary unary -> {
         putInput(domains, unary.input(), false);
         putDefinedColumns(domains, unary);

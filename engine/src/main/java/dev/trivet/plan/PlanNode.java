@@ -227,10 +227,24 @@ public sealed interface PlanNode {
   record Union(List<PlanNode> children, List<Column> outputs) implements PlanNode {}
 
   /**
-   * One use of a common table expression, in logical plans only. Inputs with the same {@code id}
-   * return the same rows by position, so the optimizer may compute them once.
+   * A reference to the shared subplan {@code id}, in logical plans only. The subplan is computed
+   * once, and each reference emits its rows by position as {@code outputs}. No operator above a
+   * reference reads any other column of {@code input}.
+   *
+   * <p>The binder gives each reference an equivalent copy of the subplan, because decorrelation can
+   * separate them. In the optimizer all have the same {@code input} object.
    */
-  record Shared(int id, PlanNode input) implements Unary {}
+  record Shared(int id, PlanNode input, List<Column> outputs) implements Unary {
+    /** Creates a reference that keeps the subplan's own columns. */
+    public Shared(int id, PlanNode input) {
+      this(id, input, input.outputs());
+    }
+
+    /** Returns an operator with the same rows, for analyses that follow columns into the input. */
+    public Project toProjection() {
+      return new Project(input, outputs, List.copyOf(input.outputs()));
+    }
+  }
 
   /**
    * Runs its input once for each of the task's buckets, with scans restricted to that bucket, so

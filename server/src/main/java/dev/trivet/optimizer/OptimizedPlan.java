@@ -10,19 +10,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * A distributed plan, with what the cost model expects of it.
  *
+ * @param firedRules the rules that have changed the logical plan on its way to this one
  * @param alternatives searches again under each other strategy. Only EXPLAIN pays for that.
  */
 public record OptimizedPlan(
     QueryPlan plan,
     Prediction prediction,
     PlannerSettings settings,
+    Set<PlannerSettings.Optimization> firedRules,
     double planningSeconds,
     Supplier<Map<Strategy, Prediction>> alternatives,
     Replanner replanner) {
   /** Returns a copy to display. The planner would retain the logical plan and the snapshot. */
   public OptimizedPlan withoutPlanner() {
     return new OptimizedPlan(
-        plan, prediction, settings, planningSeconds, Map::of, new AbsentReplanner());
+        plan, prediction, settings, firedRules, planningSeconds, Map::of, new AbsentReplanner());
   }
 
   private record AbsentReplanner() implements Replanner {

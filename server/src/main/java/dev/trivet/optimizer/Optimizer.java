@@ -15,6 +15,7 @@ import dev.trivet.optimizer.cost.Work;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.RowCountCorrection;
+import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.optimizer.search.FinishedFragments;
 import dev.trivet.optimizer.search.PlanSearch;
 import dev.trivet.optimizer.search.SearchContext;
@@ -87,7 +88,8 @@ public final class Optimizer {
     int laneCount = resources.workers().stream().mapToInt(Worker::laneCount).sum();
     forms =
         new LogicalForms(
-            logicalRoot, resultColumns, allocator, snapshot, estimator, settings, laneCount);
+            new RuleContext.Query(
+                logicalRoot, resultColumns, allocator, snapshot, estimator, settings, laneCount));
     replicas =
         Plans.findNodes(logicalRoot, Scan.class).isEmpty()
             ? Collections.nCopies(laneCount, List.of())
@@ -145,7 +147,7 @@ public final class Optimizer {
       Function<PlanNode, PlanSearch.Result> searcher,
       Function<PlanSearch.Result, QueryPlan> finisher) {
     LogicalForms.Choice choice = forms.chooseForm(searcher);
-    PlanCopies.checkSingleEvaluation(choice.root(), allocator);
+    PlanCopies.checkSingleEvaluation(choice.form().getRoot(), allocator);
     PlanSearch.Result result = choice.result();
     QueryPlan plan = localBroadcasts.markBroadcasts(finisher.apply(result));
     double planningSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -153,6 +155,7 @@ public final class Optimizer {
         plan,
         result.prediction(),
         settings,
+        choice.form().getFiredRules(),
         planningSeconds,
         this::predictAlternatives,
         new ChosenPlan(result, plan.layout(), choice.speculation()));

@@ -119,10 +119,36 @@ public record PlannerSettings(
     OFF
   }
 
-  /** The choices that the search can be denied one at a time, to measure what each gains. */
+  /** The rules and choices that can be disabled one at a time, to measure what each gains. */
   public enum Optimization {
+    /**
+     * Computing a common table expression in place, if it has one use or only scans and filters.
+     */
+    CHEAP_CTE_INLINING(true),
+    /** Joining a subquery of exactly one row without a check of its row count. */
+    SINGLE_ROW_JOINS(true),
+    /** Moving each conjunct as close to the scans as it can go. The next four rules need it. */
+    PREDICATE_PUSHDOWN(true),
+    /** Turning a subquery test that a filter requires into a semi or an anti join. */
+    SEMI_JOIN_CONVERSION(true),
+    /** Turning a LEFT join whose matches a filter drops into an anti join. */
+    ANTI_JOIN_CONVERSION(true),
+    /** Leaving out the NULL-extended rows of an outer join, if a filter drops them. */
+    OUTER_JOIN_SIMPLIFICATION(true),
+    /** Giving a join's inputs the filters that follow from its condition. */
+    PREDICATE_INFERENCE(true),
+    /** Filtering a shared subplan by the OR of its references' filters. */
+    SHARED_FILTERS(true),
+    /** Telling a window that a filter keeps only the first ranks of each partition. */
+    RANK_LIMITS(true),
+    /** Giving an aggregate as few states as possible. */
+    AGGREGATE_SIMPLIFICATION(true),
+    /** Carrying a NUMERIC as a DECIMAL and a scale. */
+    NUMERIC_SPLITTING(true),
+    /** Carrying a wide DECIMAL as a long where its values fit. */
+    DECIMAL_NARROWING(true),
     /** Sending an equijoin's whole build side to every worker. */
-    REPLICATION,
+    REPLICATION(true),
     /** Computing a small replicated build side on each worker, from its copy of the table. */
     TABLE_COPIES,
     /** Joining an input where it is, because it is already partitioned by the key. */
@@ -172,15 +198,60 @@ public record PlannerSettings(
     /** Filtering a scan by the key range of a build side whose keys are too many to send. */
     RANGE_FILTERS,
     /** Running the joins that drop few rows after a limited sort, on its first rows alone. */
-    DEFERRED_JOINS,
+    DEFERRED_JOINS(true),
     /** Computing only those groups of a subquery that its join can match. */
-    SEMI_JOIN_REDUCTION,
+    SEMI_JOIN_REDUCTION(true),
     /** Spreading a large window partition, or a large group of a percentile, over all lanes. */
-    PARTITION_SPLITTING,
+    PARTITION_SPLITTING(true),
     /** Computing a large common table expression for each of its uses. */
-    CTE_INLINING,
-    EAGER_AGGREGATION,
-    LATE_LOOKUPS
+    CTE_INLINING(true),
+    EAGER_AGGREGATION(true),
+    LATE_LOOKUPS(true);
+
+    private static final List<Optimization> FORCIBLE =
+        List.of(
+            REPLANNING,
+            REPLICA_READS,
+            CHECKPOINTS,
+            JOIN_INDEXES,
+            TABLE_COPIES,
+            ARRAY_TABLES,
+            COMPACT_TABLES,
+            LOOKUP_CHAINS,
+            PAYLOAD_DICTIONARIES,
+            SEMI_JOIN_REDUCTION,
+            PARTITION_SPLITTING,
+            RADIX_PARTITIONS,
+            PARTITION_REUSE,
+            RANGE_FILTERS,
+            EARLY_PROJECTIONS,
+            DEFERRED_JOINS,
+            CTE_INLINING,
+            REPLICATION,
+            REMOTE_LOOKUPS,
+            EAGER_AGGREGATION,
+            LATE_LOOKUPS);
+
+    private final boolean isRule;
+
+    Optimization() {
+      this(false);
+    }
+
+    Optimization(boolean isRule) {
+      this.isRule = isRule;
+    }
+
+    /**
+     * Returns whether this names a rewrite of logical plans, and not only a choice of the search.
+     */
+    public boolean isRule() {
+      return isRule;
+    }
+
+    public boolean canBeForced() {
+      return FORCIBLE.contains(this);
+    }
   }
 
   /** Returns the restrictions of the optimizations that workers decide. */
@@ -222,30 +293,7 @@ public record PlannerSettings(
             ? parseOptimizations(name, value, Optimization.values())
             : disabledOptimizations,
         name.equals(FORCED_OPTIMIZATIONS)
-            ? parseOptimizations(
-                name,
-                value,
-                Optimization.REPLANNING,
-                Optimization.REPLICA_READS,
-                Optimization.CHECKPOINTS,
-                Optimization.JOIN_INDEXES,
-                Optimization.TABLE_COPIES,
-                Optimization.ARRAY_TABLES,
-                Optimization.COMPACT_TABLES,
-                Optimization.LOOKUP_CHAINS,
-                Optimization.PAYLOAD_DICTIONARIES,
-                Optimization.SEMI_JOIN_REDUCTION,
-                Optimization.PARTITION_SPLITTING,
-                Optimization.RADIX_PARTITIONS,
-                Optimization.PARTITION_REUSE,
-                Optimization.RANGE_FILTERS,
-                Optimization.EARLY_PROJECTIONS,
-                Optimization.DEFERRED_JOINS,
-                Optimization.CTE_INLINING,
-                Optimization.REPLICATION,
-                Optimization.REMOTE_LOOKUPS,
-                Optimization.EAGER_AGGREGATION,
-                Optimization.LATE_LOOKUPS)
+            ? parseOptimizations(name, value, Optimization.FORCIBLE.toArray(Optimization[]::new))
             : forcedOptimizations,
         name.equals(DISK_RATE_FACTOR) ? parseRateFactor(name, value) : diskRateFactor,
         name.equals(LINK_RATE_FACTOR) ? parseRateFactor(name, value) : linkRateFactor,

@@ -53,7 +53,7 @@ public final class CachedQuery {
     snapshot = environment.request().snapshot();
     query = environment.request().query();
     estimator = new Estimator(snapshot, List.of());
-    plan = DerivedPlans.normalizePlan(query);
+    plan = DerivedPlans.normalizePlan(query, snapshot);
     key = environment.createKey(plan, query.resultColumns(), false);
     watermarks = environment.listWatermarks(plan);
   }

@@ -50,9 +50,11 @@ class SingleEvaluationTest {
     PlanNode copy = PlanNodes.copyPlan(shared, allocator);
 
     PlanCopies.checkSingleEvaluation(new PlanNode.Union(List.of(shared, copy), columns), allocator);
-    PlanNode unshared = new PlanNode.Union(List.of(limit, copy), columns);
-    assertThatThrownBy(() -> PlanCopies.checkSingleEvaluation(unshared, allocator))
-        .hasMessageContaining("evaluates a non-repeatable subplan twice");
+    for (PlanNode inlined : List.of(limit, PlanNodes.copyPlan(limit, allocator))) {
+      PlanNode unshared = new PlanNode.Union(List.of(inlined, copy), columns);
+      assertThatThrownBy(() -> PlanCopies.checkSingleEvaluation(unshared, allocator))
+          .hasMessageContaining("evaluates a non-repeatable subplan twice");
+    }
   }
 
   /** Returns the fragments that draw a sample on which the revised plan's result depends. */

@@ -4,6 +4,8 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Placement;
 import dev.trivet.catalog.Table;
 import dev.trivet.optimizer.ClusterResources.Worker;
+import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
@@ -94,12 +96,33 @@ record TestPlanner(
   }
 
   OptimizedPlan plan(String sql) {
-    CatalogSnapshot snapshot = CatalogSnapshot.of(placement, tables, List.of());
-    Statement.Select select = (Statement.Select) SqlParser.parse(sql).getFirst().statement();
-    BoundQuery query =
-        new Binder(snapshot, TestSession.INSTANCE, Parameters.ofValues(List.of()))
-            .bindQuery(select.query());
+    CatalogSnapshot snapshot = createSnapshot();
+    BoundQuery query = bindQuery(sql, snapshot);
     return Optimizer.optimize(
         query.root(), query.resultColumns(), query.allocator(), snapshot, resources, settings);
+  }
+
+  /** Returns the logical plan after the rules that need no comparison of costs. */
+  PlanNode rewritePlan(String sql) {
+    CatalogSnapshot snapshot = createSnapshot();
+    BoundQuery query = bindQuery(sql, snapshot);
+    return Rewriter.rewritePlan(
+        query.root(),
+        RuleContext.createForAnalysis(
+            query.root(), query.resultColumns(), query.allocator(), snapshot));
+  }
+
+  double estimateRowCount(String sql) {
+    return new Estimator(createSnapshot(), List.of()).estimate(rewritePlan(sql)).rowCount();
+  }
+
+  private CatalogSnapshot createSnapshot() {
+    return CatalogSnapshot.of(placement, tables, List.of());
+  }
+
+  private static BoundQuery bindQuery(String sql, CatalogSnapshot snapshot) {
+    Statement.Select select = (Statement.Select) SqlParser.parse(sql).getFirst().statement();
+    return new Binder(snapshot, TestSession.INSTANCE, Parameters.ofValues(List.of()))
+        .bindQuery(select.query());
   }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -68,7 +70,13 @@ final class SqlFileTest {
           new PlanShape("materialize_all", "auto", "on", 0, 10)
               .withDisabled(
                   "array_tables, compact_tables, lookup_chains, payload_dictionaries, radix_partitions, hash_windows"),
-          new PlanShape("materialize_all", "repartition", "off", 1, 2));
+          new PlanShape("materialize_all", "repartition", "off", 1, 2),
+          new PlanShape("balanced", "auto", "on", 0, 2048)
+              .withDisabled(
+                  Arrays.stream(Optimization.values())
+                      .filter(Optimization::isRule)
+                      .map(Optimization::name)
+                      .collect(Collectors.joining(", "))));
 
   private static InProcessCluster cluster;
 

@@ -129,6 +129,11 @@ final class DifferentialCommand implements Callable<Integer> {
       System.out.println("forced optimizations that never ran: " + tester.findUnusedShapes());
       return 1;
     }
+    if (!tester.findUncomparedRules().isEmpty()) {
+      System.out.println(
+          "rules that no query ran with and without: " + tester.findUncomparedRules());
+      return 1;
+    }
     if (!tester.findUnusedCacheOutcomes().isEmpty()) {
       System.out.println("result cache outcomes of no query: " + tester.findUnusedCacheOutcomes());
       return 1;

@@ -6,11 +6,13 @@ import dev.trivet.benchmark.CacheOutcomes;
 import dev.trivet.benchmark.Jdbc;
 import dev.trivet.benchmark.differential.Outcome.Verdict;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to Trivet and one to the reference, which hold the same tables. */
@@ -109,9 +111,14 @@ final class DatabasePair implements AutoCloseable {
     }
   }
 
-  /** Profiles the case that {@link #run} has just run. Returns the error of that, if any. */
-  Optional<Outcome> countShapes(TestCase testCase, ShapeCoverage coverage) {
+  /**
+   * Profiles the case that {@link #run} has just run, and passes the rules that fired in it to
+   * {@code ruleConsumer}. Returns the error of that, if any.
+   */
+  Optional<Outcome> profileCase(
+      TestCase testCase, ShapeCoverage coverage, Consumer<List<Optimization>> ruleConsumer) {
     try {
+      ruleConsumer.accept(RuleCoverage.findFiredRules(trivet, testCase.query().toString()));
       coverage.countShapes(trivet, testCase.query().toString());
       return Optional.empty();
     } catch (SQLException e) {

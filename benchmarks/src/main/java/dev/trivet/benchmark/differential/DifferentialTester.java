@@ -7,6 +7,7 @@ import dev.trivet.cluster.InProcessOptions;
 import dev.trivet.io.Futures;
 import dev.trivet.loader.SqlUrl;
 import dev.trivet.node.NodeConfig.Throttles;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -45,6 +47,9 @@ public final class DifferentialTester {
   /** A shorter run, such as one that repeats a failure, need not reach each shape or outcome. */
   private static final int MIN_COVERING_QUERY_COUNT = 100;
 
+  /** The queries for the rules run with the first schema, and with one in this many. */
+  private static final int RULE_SCHEMA_INTERVAL = 5;
+
   private static final int MAX_EXTRA_QUERY_COUNT = 400;
   private static final int EXTRA_QUERIES_PER_SCHEMA = 50;
   private static final int MAX_FAILURE_COUNT = 20;
@@ -56,6 +61,7 @@ public final class DifferentialTester {
   private final Map<Verdict, Integer> counts = new EnumMap<>(Verdict.class);
   private final Map<String, Integer> refusals = new TreeMap<>();
   private final ShapeCoverage coverage = new ShapeCoverage();
+  private final RuleCoverage ruleCoverage = new RuleCoverage();
   private final CacheCoverage cacheCoverage = new CacheCoverage();
   private final AtomicLong nextSchemaSeed;
 
@@ -109,6 +115,7 @@ public final class DifferentialTester {
     }
     refusals.forEach((message, count) -> output.println(count + " refused: " + message));
     coverage.printCounts(output);
+    ruleCoverage.printCounts(output);
     cacheCoverage.printCounts(output);
     output.println(counts);
     int nonEmptyCount = counts.getOrDefault(Verdict.EQUAL_ROWS, 0);
@@ -126,6 +133,16 @@ public final class DifferentialTester {
   /** Returns those of {@code hit} and {@code incremental} that no query had as its outcome. */
   public List<String> findUnusedCacheOutcomes() {
     return requiresCoverage() ? cacheCoverage.findUnusedOutcomes() : List.of();
+  }
+
+  /** Returns the rules that never fired, or that no query had the right answer without. */
+  public List<String> findUncomparedRules() {
+    return hasRuleQueries() ? ruleCoverage.findUncomparedRules() : List.of();
+  }
+
+  /** They use types and functions in which DuckDB differs. */
+  private boolean hasRuleQueries() {
+    return requiresCoverage() && options.reference() == Reference.Kind.POSTGRESQL;
   }
 
   private boolean requiresCoverage() {
@@ -161,6 +178,10 @@ public final class DifferentialTester {
           }
         }
         repeatWithCache(databases, equalCases, ~schemaSeed);
+        if (hasRuleQueries()
+            && (first == options.firstSeed() || schemaSeed % RULE_SCHEMA_INTERVAL == 0)) {
+          runRuleQueries(databases, first, prefix);
+        }
       }
     }
     return null;
@@ -210,20 +231,74 @@ public final class DifferentialTester {
     return databases.returnsRows(testCase) ? testCase : generateCase(choices, tables);
   }
 
-  /** Adds {@code testCase} to {@code equalCases} if both databases give the same answer. */
   private void runCase(
       DatabasePair databases, TestCase testCase, String name, Map<String, TestCase> equalCases)
       throws SQLException, IOException {
+    runCase(databases, testCase, name, equalCases, null);
+  }
+
+  /**
+   * Adds {@code testCase} to {@code equalCases} if both databases give the same answer. It may then
+   * run again without one of the rules that fired, which is {@code testedRule} if that did.
+   */
+  private void runCase(
+      DatabasePair databases,
+      TestCase testCase,
+      String name,
+      Map<String, TestCase> equalCases,
+      @Nullable Optimization testedRule)
+      throws SQLException, IOException {
+    List<Optimization> firedRules = new ArrayList<>();
     Outcome outcome = databases.run(testCase);
     if (outcome.verdict().isEqual()) {
       equalCases.put(name, testCase);
-      outcome = databases.countShapes(testCase, coverage).orElse(outcome);
+      outcome = databases.profileCase(testCase, coverage, firedRules::addAll).orElse(outcome);
     }
     countOutcome(outcome);
     if (outcome.verdict().isFailure()) {
-      Path file = writeFailure(name, testCase, outcome);
-      Files.writeString(file, new Shrinker(databases::run, testCase, outcome).shrink());
+      shrinkFailure(databases, testCase, name, outcome);
     }
+    Optional<Optimization> rule = ruleCoverage.addQuery(firedRules, testedRule);
+    if (rule.isPresent()) {
+      repeatWithoutRule(databases, testCase, name, rule.get());
+    }
+  }
+
+  private void repeatWithoutRule(
+      DatabasePair databases, TestCase testCase, String name, Optimization rule)
+      throws SQLException, IOException {
+    String ruleName = RuleCoverage.formatName(rule);
+    TestCase repetition = testCase.withDisabledOptimization(ruleName);
+    Outcome outcome = databases.run(repetition);
+    if (outcome.verdict().isEqual()) {
+      ruleCoverage.addRepetition(rule);
+    } else if (outcome.verdict().isFailure()) {
+      countOutcome(outcome);
+      shrinkFailure(databases, repetition, name + "-without-" + ruleName, outcome);
+    }
+  }
+
+  private void shrinkFailure(
+      DatabasePair databases, TestCase testCase, String name, Outcome outcome)
+      throws SQLException, IOException {
+    Path file = writeFailure(name, testCase, outcome);
+    Files.writeString(file, new Shrinker(databases::run, testCase, outcome).shrink());
+  }
+
+  /** Runs each query of {@code rules.grammar} with and without its rule, and through the cache. */
+  private void runRuleQueries(DatabasePair databases, long seed, String prefix)
+      throws SQLException, IOException {
+    RuleGenerator generator = new RuleGenerator(new Choices(seed), prefix + "r_");
+    List<GeneratedTable> tables = generator.generateTables();
+    Map<String, TestCase> equalCases = new LinkedHashMap<>();
+    for (Optimization rule : RuleCoverage.RULES) {
+      List<TestCase> cases = generator.generateCases(rule, tables);
+      for (int index = 0; index < cases.size() && getFailureCount() < MAX_FAILURE_COUNT; index++) {
+        String name = "seed-%d-%s-%d".formatted(seed, RuleCoverage.formatName(rule), index);
+        runCase(databases, cases.get(index), name, equalCases, rule);
+      }
+    }
+    repeatWithCache(databases, equalCases, seed);
   }
 
   /** Repeats {@code cases}, which share their tables, after each of a series of changes. */

@@ -31,7 +31,11 @@ final class Grammar {
   record Column(String type, List<String> ordinaryValues, List<String> extremeValues) {}
 
   Grammar() {
-    List.of("values.grammar", "expressions.grammar", "scripts.grammar").forEach(this::readRules);
+    this(List.of("values.grammar", "expressions.grammar", "scripts.grammar"));
+  }
+
+  Grammar(List<String> resourceNames) {
+    resourceNames.forEach(this::readRules);
   }
 
   List<String> getAlternatives(String rule) {

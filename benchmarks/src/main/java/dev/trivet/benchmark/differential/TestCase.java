@@ -66,6 +66,12 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
         .toList();
   }
 
+  TestCase withDisabledOptimization(String name) {
+    String setting = "SET trivet.disabled_optimizations = '" + name + "'";
+    return new TestCase(
+        tables, Stream.concat(settings.stream(), Stream.of(setting)).toList(), query);
+  }
+
   /** Returns a script that reproduces the case in psql. */
   String formatScript(String failure) {
     Stream<String> statements =

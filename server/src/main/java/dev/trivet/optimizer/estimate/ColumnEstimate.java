@@ -6,6 +6,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,6 +225,18 @@ public record ColumnEstimate(
   ColumnEstimate withOrigin(Origin newOrigin) {
     return new ColumnEstimate(
         distinctCount, keySpaceSize, nullFraction, range, averageLength, frequentValues, newOrigin);
+  }
+
+  ColumnEstimate mapScans(UnaryOperator<ScanEstimator> mapping) {
+    return origin == null
+        ? this
+        : withOrigin(
+            new Origin(
+                mapping.apply(origin.scan),
+                origin.column,
+                origin.rowCount,
+                origin.determinedScans.stream().map(mapping).collect(Collectors.toSet()),
+                origin.hotRowFraction));
   }
 
   ColumnEstimate withDeterminedScans(Set<ScanEstimator> scans) {

@@ -19,6 +19,7 @@ import dev.trivet.plan.PlanNode.Expand;
 import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.TopFilter;
 import dev.trivet.plan.PlanNode.Unary;
@@ -186,6 +187,7 @@ public final class Estimator {
             input.unfilteredRowCount(),
             input.columns());
       }
+      case Shared shared -> estimateReference(shared);
       case Unary unary -> estimate(unary.input());
       case Values values -> new Estimate(values.rows().size(), values.rows().size(), Map.of());
       default ->
@@ -248,6 +250,24 @@ public final class Estimator {
         input.rowCount() * projections.size(),
         input.unfilteredRowCount() * projections.size(),
         columns);
+  }
+
+  /** A join pairs different rows of two references, so their columns get different origins. */
+  private Estimate estimateReference(Shared shared) {
+    Estimate input = estimate(shared.input());
+    Map<ScanEstimator, ScanEstimator> aliases = new HashMap<>();
+    Map<Column, ColumnEstimate> columns = new HashMap<>();
+    PlanNodes.mapByIndex(shared.outputs(), shared.input().outputs())
+        .forEach(
+            (output, source) -> {
+              recordSource(output, source);
+              columns.put(
+                  output,
+                  input
+                      .getColumn((Column) source)
+                      .mapScans(scan -> aliases.computeIfAbsent(scan, ScanEstimator::createAlias)));
+            });
+    return new Estimate(input.rowCount(), input.unfilteredRowCount(), columns);
   }
 
   private Estimate estimateUnion(Union union) {

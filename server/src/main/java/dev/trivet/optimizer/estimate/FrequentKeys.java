@@ -128,7 +128,13 @@ public final class FrequentKeys {
             PlanNodes.substituteAll(keys, PlanNodes.mapByIndex(union.outputs(), largest.outputs())),
             nullSafe);
       }
-      case Filter _, Window _, Shared _, Join _ ->
+      case Shared shared ->
+          findInSource(
+              shared.input(),
+              PlanNodes.substituteAll(
+                  keys, PlanNodes.mapByIndex(shared.outputs(), shared.input().outputs())),
+              nullSafe);
+      case Filter _, Window _, Join _ ->
           node.children().stream()
               .filter(child -> child.outputs().containsAll(PlanNodes.findColumns(keys)))
               .findFirst()

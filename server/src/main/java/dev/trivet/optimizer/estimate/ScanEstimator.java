@@ -69,6 +69,11 @@ public final class ScanEstimator {
     scan.columns().forEach(column -> unfiltered.put(column.column(), describeStoredColumn(column)));
   }
 
+  /** Returns an estimator of the same scan, whose rows are independent of this one's. */
+  ScanEstimator createAlias() {
+    return new ScanEstimator(scan, table, tableSample);
+  }
+
   public Table getTable() {
     return table;
   }

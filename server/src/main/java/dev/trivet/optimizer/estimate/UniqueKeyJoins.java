@@ -257,8 +257,8 @@ final class UniqueKeyJoins {
     return switch (node) {
       case Scan scan -> estimator.getScanEstimator(scan).findUniqueKeys();
       case Aggregate aggregate -> List.of(aggregate.keys());
-      case Filter _, Shared _, Window _, Sort _ ->
-          findUniqueKeys(node.children().getFirst(), estimator);
+      case Shared shared -> findUniqueKeys(shared.toProjection(), estimator);
+      case Filter _, Window _, Sort _ -> findUniqueKeys(node.children().getFirst(), estimator);
       case Project project ->
           findUniqueKeys(project.input(), estimator).stream()
               .filter(project.expressions()::containsAll)

@@ -33,6 +33,8 @@ final class JsonExplainer {
     root.put(
         "planning_seconds",
         statistics == null ? plan.planningSeconds() : statistics.planningSeconds());
+    ArrayNode rules = root.putArray("rules");
+    plan.firedRules().forEach(rule -> rules.add(Formats.formatName(rule)));
     if (statistics != null) {
       root.put("queued_seconds", statistics.queuedSeconds());
       root.put("elapsed_seconds", statistics.elapsedSeconds());

@@ -53,6 +53,11 @@ final class TextExplainer {
                           + ": "
                           + describeAlternative(prediction, entry.getValue())));
     }
+    if (!plan.firedRules().isEmpty()) {
+      lines.add(
+          "Rules: "
+              + String.join(", ", plan.firedRules().stream().map(Formats::formatName).toList()));
+    }
     for (int index = 0; index < prediction.segments().size(); index++) {
       lines.add("Stages of segment " + (index + 1) + ":");
       printer.print(prediction.segments().get(index)).forEach(line -> lines.add("  " + line));

@@ -10,6 +10,7 @@ import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.sql.binder.BoundQuery;
+import dev.trivet.sql.planner.PlanCopies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -138,7 +139,12 @@ public final class CoveringViews {
     if (query == null) {
       return false;
     }
-    PlanNode viewPlan = PlanNodes.copyPlan(DerivedPlans.normalizePlan(query), allocator);
+    // The view has its own column identifiers, also in its shared subplans.
+    PlanNode viewPlan =
+        PlanCopies.copyPlan(
+            DerivedPlans.normalizePlan(query, snapshot),
+            PlanNodes.createCopyMapping(new HashMap<>(), allocator),
+            allocator);
     for (MergeablePlan source :
         MergeablePlan.findAll(
             viewPlan, allocator, snapshot, offered -> findState.apply(offered).isPresent())) {

@@ -2,6 +2,7 @@ package dev.trivet.optimizer.incremental;
 
 import dev.trivet.catalog.AppendLog.ColumnRange;
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.SharedInputs;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.JoinType;
 import dev.trivet.plan.PlanNode;
@@ -11,7 +12,6 @@ import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
-import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
@@ -38,11 +38,7 @@ record DeltaTerms(Map<Long, AppendedRows> appends, ColumnAllocator allocator) {
   @Nullable PlanNode planNewRows(PlanNode plan) {
     // The uses of a shared input differ from term to term.
     List<PlanNode> terms =
-        findTerms(
-            PlanNodes.transformBottomUp(
-                plan,
-                node ->
-                    node instanceof Shared shared && hasAppends(shared) ? shared.input() : node));
+        findTerms(SharedInputs.inlineReferences(plan, this::hasAppends, allocator));
     if (terms == null || terms.size() > MAX_TERM_COUNT) {
       return null;
     }

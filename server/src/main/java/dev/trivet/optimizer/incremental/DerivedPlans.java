@@ -1,12 +1,13 @@
 package dev.trivet.optimizer.incremental;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
-import dev.trivet.optimizer.rewrite.Rewriter;
+import dev.trivet.optimizer.Rewriter;
+import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.binder.BoundQuery;
-import dev.trivet.sql.planner.PlanCopies;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,10 +23,11 @@ public final class DerivedPlans {
   private DerivedPlans() {}
 
   /** Returns a plan of {@code query} from which others may be derived. */
-  public static PlanNode normalizePlan(BoundQuery query) {
-    PlanNode plan = Rewriter.normalize(query.root(), query.resultColumns());
-    PlanCopies.releaseRepeatableLeaves(plan, query.allocator());
-    return plan;
+  public static PlanNode normalizePlan(BoundQuery query, CatalogSnapshot snapshot) {
+    return Rewriter.normalizePlan(
+        query.root(),
+        RuleContext.createForAnalysis(
+            query.root(), query.resultColumns(), query.allocator(), snapshot));
   }
 
   /**

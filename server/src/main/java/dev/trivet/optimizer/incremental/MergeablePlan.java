@@ -142,11 +142,7 @@ public final class MergeablePlan {
   }
 
   private PlanNode renameColumns(PlanNode plan) {
-    Map<Column, Column> copies = new HashMap<>();
-    return ColumnRenamer.rename(
-        plan,
-        column ->
-            copies.computeIfAbsent(column, _ -> allocator.allocate(column.name(), column.type())));
+    return ColumnRenamer.rename(plan, PlanNodes.createCopyMapping(new HashMap<>(), allocator));
   }
 
   private static PlanNode applyReplacements(

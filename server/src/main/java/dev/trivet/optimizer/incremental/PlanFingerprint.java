@@ -64,8 +64,9 @@ public final class PlanFingerprint {
             node ->
                 switch (node) {
                   case Scan scan -> removeNameAndDomains(scan);
-                  case Shared(int id, PlanNode input) ->
-                      new Shared(sharedIds.computeIfAbsent(id, _ -> sharedIds.size()), input);
+                  case Shared(int id, PlanNode input, List<Column> outputs) ->
+                      new Shared(
+                          sharedIds.computeIfAbsent(id, _ -> sharedIds.size()), input, outputs);
                   default -> node;
                 });
     try {

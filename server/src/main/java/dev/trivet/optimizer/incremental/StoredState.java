@@ -4,8 +4,8 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.TableWatermark;
 import dev.trivet.columnar.DataType;
-import dev.trivet.optimizer.estimate.Estimator;
-import dev.trivet.optimizer.rewrite.Rewriter;
+import dev.trivet.optimizer.Rewriter;
+import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression.Constant;
@@ -63,14 +63,8 @@ public record StoredState(Table view, Table table, List<TableWatermark> watermar
 
   static double estimateRowCount(
       PlanNode plan, ColumnAllocator allocator, CatalogSnapshot snapshot) {
-    return new Estimator(snapshot, List.of())
-        .estimate(
-            Rewriter.rewrite(
-                plan,
-                plan.outputs(),
-                allocator,
-                scan -> snapshot.getTable(scan.tableId()).getRowCount()))
-        .rowCount();
+    RuleContext context = RuleContext.createForAnalysis(plan, plan.outputs(), allocator, snapshot);
+    return context.getEstimator().estimate(Rewriter.rewritePlan(plan, context)).rowCount();
   }
 
   public static TableLayout createLayout(MergeablePlan subplan) {

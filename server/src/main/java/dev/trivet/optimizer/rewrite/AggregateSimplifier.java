@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Gives an aggregate as few states as possible. An average becomes a sum and a count, a count of a
  * column without NULLs becomes {@code count(*)}, and equal calls are computed once.
  */
-final class AggregateSimplifier {
+public final class AggregateSimplifier {
   private final ColumnAllocator allocator;
   private final Domains domains = new Domains();
 
@@ -38,12 +38,17 @@ final class AggregateSimplifier {
     }
   }
 
-  AggregateSimplifier(ColumnAllocator allocator) {
+  private AggregateSimplifier(ColumnAllocator allocator) {
     this.allocator = allocator;
   }
 
-  /** The aggregate must have no DISTINCT call. */
-  PlanNode rewrite(PlanNode node) {
+  /** The plan must have no DISTINCT call. */
+  public static PlanNode simplifyAggregates(PlanNode root, RuleContext context) {
+    return PlanNodes.transformBottomUp(
+        root, new AggregateSimplifier(context.getAllocator())::rewriteNode);
+  }
+
+  private PlanNode rewriteNode(PlanNode node) {
     if (!(node instanceof Aggregate aggregate)) {
       return node;
     }

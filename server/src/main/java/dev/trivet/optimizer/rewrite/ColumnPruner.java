@@ -39,6 +39,9 @@ public final class ColumnPruner {
   /** For each shared input, the indexes of the outputs that any of its uses reads. */
   private final Map<Integer, BitSet> sharedIndexes = new HashMap<>();
 
+  /** The shared inputs that this pass has pruned to their current indexes. */
+  private final Map<Integer, PlanNode> sharedInputs = new HashMap<>();
+
   private boolean sharedIndexesChanged;
 
   private ColumnPruner() {}
@@ -48,6 +51,7 @@ public final class ColumnPruner {
     PlanNode pruned;
     do {
       pruner.sharedIndexesChanged = false;
+      pruner.sharedInputs.clear();
       pruned = pruner.pruneNode(root, Set.copyOf(resultColumns));
     } while (pruner.sharedIndexesChanged);
     return pruned;
@@ -187,13 +191,19 @@ public final class ColumnPruner {
 
   private PlanNode pruneShared(Shared shared, List<Column> outputs) {
     BitSet indexes = sharedIndexes.computeIfAbsent(shared.id(), _ -> new BitSet());
-    for (int index : Column.findIndexes(outputs, shared.outputs())) {
-      sharedIndexesChanged |= !indexes.get(index);
-      indexes.set(index);
+    int previousCount = indexes.cardinality();
+    Arrays.stream(Column.findIndexes(outputs, shared.outputs())).forEach(indexes::set);
+    boolean hasNewIndex = indexes.cardinality() > previousCount;
+    sharedIndexesChanged |= hasNewIndex;
+    PlanNode input = sharedInputs.get(shared.id());
+    if (input == null || hasNewIndex) {
+      input =
+          pruneInOrder(
+              shared.input(), indexes.stream().mapToObj(shared.input().outputs()::get).toList());
+      sharedInputs.put(shared.id(), input);
     }
     return new Shared(
-        shared.id(),
-        pruneInOrder(shared.input(), indexes.stream().mapToObj(shared.outputs()::get).toList()));
+        shared.id(), input, indexes.stream().mapToObj(shared.outputs()::get).toList());
   }
 
   private PlanNode pruneInOrder(PlanNode node, List<Column> columns) {

@@ -1,5 +1,6 @@
 package dev.trivet.optimizer.rewrite;
 
+import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Domain;
 import dev.trivet.plan.AggregateCall;
@@ -28,14 +29,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
  * Carries wide DECIMAL values through the plan as longs where they fit, and widens them as late as
  * possible. A wide value is a byte string, which kernels, exchanges and hash tables handle slowly.
  */
-final class DecimalNarrowing {
+public final class DecimalNarrowing {
   /**
    * Statistics cannot bound a join's output below the product of its inputs, so sums are sized for
    * at most this many rows, or {@link #MAX_ROWS_PER_SCANNED_ROW} if that is more. A sum that
@@ -48,19 +48,24 @@ final class DecimalNarrowing {
   private static final Set<String> NARROW_ARGUMENT_FUNCTIONS = Set.of("count", "sum", "min", "max");
 
   private final ColumnAllocator allocator;
-  private final ToLongFunction<Scan> tableRowCounts;
+  private final CatalogSnapshot snapshot;
+  private final SharedRewrites sharedRewrites = new SharedRewrites();
   private final Domains domains = new Domains();
 
   /** The narrow column that the plan now emits in place of each wide one. */
   private final Map<Column, Column> narrowColumns = new HashMap<>();
 
-  DecimalNarrowing(ColumnAllocator allocator, ToLongFunction<Scan> tableRowCounts) {
-    this.allocator = allocator;
-    this.tableRowCounts = tableRowCounts;
+  private DecimalNarrowing(RuleContext context) {
+    allocator = context.getAllocator();
+    snapshot = context.getSnapshot();
+  }
+
+  public static PlanNode narrowDecimals(PlanNode root, RuleContext context) {
+    return new DecimalNarrowing(context).narrowPlan(root);
   }
 
   /** Returns an equivalent plan with the same outputs. */
-  PlanNode narrowPlan(PlanNode node) {
+  private PlanNode narrowPlan(PlanNode node) {
     PlanNode narrow = narrowNode(node);
     Map<Column, Expression> widenings = getWidenings();
     PlanNode restored = PlanNodes.defineColumns(narrow, node.outputs(), widenings);
@@ -100,7 +105,7 @@ final class DecimalNarrowing {
       case Union union -> narrowUnion(union);
       case Aggregate aggregate -> narrowAggregate(aggregate);
       case Window window -> narrowWindow(window);
-      default -> PlanNodes.mapChildren(node, this::narrowPlan);
+      default -> sharedRewrites.mapChildren(node, this::narrowPlan);
     };
   }
 
@@ -260,7 +265,8 @@ final class DecimalNarrowing {
     double magnitude =
         Math.max(Math.abs((double) domain.minimum()), Math.abs((double) domain.maximum()));
     double scannedRowCount =
-        (double) Plans.findNodes(input, Scan.class).stream().mapToLong(tableRowCounts).sum();
+        (double)
+            Plans.findNodes(input, Scan.class).stream().mapToLong(this::getTableRowCount).sum();
     double joinRowLimit = Math.max(MAX_JOIN_ROW_COUNT, MAX_ROWS_PER_SCANNED_ROW * scannedRowCount);
     return magnitude * getMaxRowCount(input, joinRowLimit) < LONG_DECIMAL_LIMIT;
   }
@@ -271,7 +277,7 @@ final class DecimalNarrowing {
             .mapToDouble(child -> getMaxRowCount(child, joinRowLimit))
             .toArray();
     return switch (node) {
-      case Scan scan -> tableRowCounts.applyAsLong(scan) + 1.0;
+      case Scan scan -> getTableRowCount(scan) + 1.0;
       case Values values -> values.rows().size() + 1.0;
       case Expand expand -> inputs[0] * expand.projections().size();
       case Join _ -> Math.min(inputs[0] * inputs[1], joinRowLimit);
@@ -285,6 +291,10 @@ final class DecimalNarrowing {
 
   private ExpressionNarrowing createNarrowing(List<PlanNode> inputs) {
     return ExpressionNarrowing.create(inputs, domains);
+  }
+
+  private long getTableRowCount(Scan scan) {
+    return snapshot.getTable(scan.tableId()).getRowCount();
   }
 
   private Map<Column, Expression> getWidenings() {

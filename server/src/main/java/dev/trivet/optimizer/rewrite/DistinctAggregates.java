@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Rewrites DISTINCT calls as two levels of grouping. The inner level also groups by the distinct
  * arguments, so it is partitioned by them and no task has to hold one group's whole value set.
  */
-final class DistinctAggregates {
+public final class DistinctAggregates {
   private static final Set<String> DUPLICATE_INSENSITIVE =
       Set.of("min", "max", "any_value", "bool_and", "bool_or");
 
@@ -49,11 +49,16 @@ final class DistinctAggregates {
     }
   }
 
-  DistinctAggregates(ColumnAllocator allocator) {
+  private DistinctAggregates(ColumnAllocator allocator) {
     this.allocator = allocator;
   }
 
-  PlanNode rewrite(PlanNode node) {
+  public static PlanNode removeDistinctCalls(PlanNode root, RuleContext context) {
+    return PlanNodes.transformBottomUp(
+        root, new DistinctAggregates(context.getAllocator())::rewriteNode);
+  }
+
+  private PlanNode rewriteNode(PlanNode node) {
     if (!(node instanceof Aggregate aggregate)
         || aggregate.calls().stream().noneMatch(AggregateCall::distinct)) {
       return node;

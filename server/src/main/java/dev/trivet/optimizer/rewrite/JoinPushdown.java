@@ -1,6 +1,7 @@
 package dev.trivet.optimizer.rewrite;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Call;
@@ -14,10 +15,13 @@ import dev.trivet.sql.planner.NullRejection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Divides the predicates above and in one join between its inputs, its condition and a filter. */
 final class JoinPushdown {
+  private final PredicatePushdown pushdown;
   private final Join join;
   private final Set<Column> leftColumns;
   private final Set<Column> rightColumns;
@@ -26,7 +30,8 @@ final class JoinPushdown {
   private final List<Expression> toLeft = new ArrayList<>();
   private final List<Expression> toRight = new ArrayList<>();
 
-  private JoinPushdown(Join join, List<Expression> conjuncts) {
+  private JoinPushdown(PredicatePushdown pushdown, Join join, List<Expression> conjuncts) {
+    this.pushdown = pushdown;
     this.join = join;
     leftColumns = Set.copyOf(join.left().outputs());
     rightColumns = Set.copyOf(join.right().outputs());
@@ -36,23 +41,34 @@ final class JoinPushdown {
   }
 
   /** Returns a plan for the rows of {@code join} that satisfy the normalized {@code conjuncts}. */
-  static PlanNode push(Join join, List<Expression> conjuncts) {
-    Column mark = join.mark();
-    if (mark != null) {
-      Expression negation = new Call("not", List.of(mark), DataType.BOOLEAN);
-      if (conjuncts.contains(mark) || conjuncts.contains(negation)) {
-        return PredicatePushdown.push(replaceMark(join, mark, conjuncts.contains(mark)), conjuncts);
-      }
+  static PlanNode push(PredicatePushdown pushdown, Join join, List<Expression> conjuncts) {
+    RuleContext context = pushdown.getContext();
+    PlanNode converted =
+        join.mark() == null
+            ? context.<PlanNode>applyRule(
+                Optimization.ANTI_JOIN_CONVERSION,
+                join,
+                _ -> OuterJoins.findAntiJoin(join, conjuncts))
+            : context.<PlanNode>applyRule(
+                Optimization.SEMI_JOIN_CONVERSION, join, _ -> findSemiJoin(join, conjuncts));
+    if (!converted.equals(join)) {
+      return pushdown.push(converted, conjuncts);
     }
-    PlanNode antiJoin = OuterJoins.findAntiJoin(join, conjuncts);
-    if (antiJoin != null) {
-      return PredicatePushdown.push(antiJoin, conjuncts);
-    }
-    return new JoinPushdown(NullRejection.strengthenJoin(join, conjuncts), conjuncts).distribute();
+    Join strengthened =
+        context.applyRule(
+            Optimization.OUTER_JOIN_SIMPLIFICATION,
+            join,
+            _ -> NullRejection.strengthenJoin(join, conjuncts));
+    return new JoinPushdown(pushdown, strengthened, conjuncts).distribute();
   }
 
   /** A mark that is known to be true is a semi join, and one known to be false an anti join. */
-  private static PlanNode replaceMark(Join join, Column mark, boolean value) {
+  private static @Nullable PlanNode findSemiJoin(Join join, List<Expression> conjuncts) {
+    Column mark = Objects.requireNonNull(join.mark());
+    boolean value = conjuncts.contains(mark);
+    if (!value && !conjuncts.contains(new Call("not", List.of(mark), DataType.BOOLEAN))) {
+      return null;
+    }
     List<Column> outputs = join.outputs().stream().filter(column -> !column.equals(mark)).toList();
     Join replacement =
         PlanNodes.createJoin(
@@ -72,8 +88,8 @@ final class JoinPushdown {
       condition.addAll(PredicatePushdown.extractMovable(above, Set.copyOf(join.outputs())));
     }
     if (type == JoinType.FULL) {
-      toLeft.addAll(OuterJoins.restrictMergedKeys(above, condition, leftColumns));
-      toRight.addAll(OuterJoins.restrictMergedKeys(above, condition, rightColumns));
+      addInferred(toLeft, OuterJoins.restrictMergedKeys(above, condition, leftColumns));
+      addInferred(toRight, OuterJoins.restrictMergedKeys(above, condition, rightColumns));
     } else {
       toLeft.addAll(PredicatePushdown.extractMovable(above, leftColumns));
       List<Expression> facts = collectFacts();
@@ -88,13 +104,28 @@ final class JoinPushdown {
     List<Expression> requiredOfLeft =
         type == JoinType.FULL ? List.of() : type.keepsUnmatchedLeft() ? above : condition;
     List<Expression> requiredOfRight = type == JoinType.FULL ? List.of() : condition;
-    PlanNode left =
-        PredicatePushdown.push(NullRejection.strengthenAll(join.left(), requiredOfLeft), toLeft);
-    PlanNode right =
-        PredicatePushdown.push(NullRejection.strengthenAll(join.right(), requiredOfRight), toRight);
+    PlanNode left = pushdown.push(strengthenJoins(join.left(), requiredOfLeft), toLeft);
+    PlanNode right = pushdown.push(strengthenJoins(join.right(), requiredOfRight), toRight);
     Expression residual = Expressions.combineConjuncts(condition.stream().distinct().toList());
     return PlanNodes.createFilter(
         PlanNodes.createJoin(type, left, right, residual, join.outputs(), join.mark()), above);
+  }
+
+  private PlanNode strengthenJoins(PlanNode input, List<Expression> required) {
+    return pushdown
+        .getContext()
+        .applyRule(
+            Optimization.OUTER_JOIN_SIMPLIFICATION,
+            input,
+            _ -> NullRejection.strengthenAll(input, required));
+  }
+
+  private void addInferred(List<Expression> target, List<Expression> inferred) {
+    target.addAll(
+        pushdown
+            .getContext()
+            .<List<Expression>>applyRule(
+                Optimization.PREDICATE_INFERENCE, List.of(), _ -> inferred));
   }
 
   /** Returns what holds for every pair of rows that match. */
@@ -108,10 +139,12 @@ final class JoinPushdown {
   /** Gives an input whose unmatched rows are not emitted everything that a match requires of it. */
   private void moveCondition(List<Expression> facts, Set<Column> columns, List<Expression> target) {
     target.addAll(PredicatePushdown.extractMovable(condition, columns));
-    target.addAll(PredicateInference.inferComparisons(facts, columns));
+    addInferred(target, PredicateInference.inferComparisons(facts, columns));
     for (Expression conjunct : condition) {
       if (conjunct instanceof Or disjunction) {
-        target.add(Predicates.projectDisjunction(disjunction, columns));
+        addInferred(
+            target,
+            Expressions.splitConjuncts(Predicates.projectDisjunction(disjunction, columns)));
       }
     }
   }
@@ -121,7 +154,7 @@ final class JoinPushdown {
     for (Expression conjunct : condition) {
       for (Column key : Predicates.findEqualColumns(conjunct)) {
         if (GroupingKeys.isGroupingKey(input, key) && isNullable(key)) {
-          target.add(Predicates.createNotNullTest(key));
+          addInferred(target, List.of(Predicates.createNotNullTest(key)));
         }
       }
     }

@@ -16,6 +16,7 @@ import dev.trivet.plan.PlanNode.Filter;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Scan;
+import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.PlanNode.Sort;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
@@ -37,7 +38,7 @@ import java.util.stream.IntStream;
  * sums then use fixed-point kernels, and {@link ColumnPruner} drops the scales that no result
  * shows.
  */
-final class NumericSplitting {
+public final class NumericSplitting {
   private final ColumnAllocator allocator;
 
   /** The parts of each split column, over the columns that the plan now emits instead. */
@@ -45,6 +46,10 @@ final class NumericSplitting {
 
   /** A stored join key stays NUMERIC, since the placement of its rows is by that form's hash. */
   private final Set<Expression> joinKeys = new HashSet<>();
+
+  private final Map<Integer, SplitInput> sharedInputs = new HashMap<>();
+
+  private record SplitInput(PlanNode plan, Map<Column, SplitNumeric> splitColumns) {}
 
   private record Projections(List<Column> outputs, List<List<Expression>> rows) {
     void addColumn(Column output, List<Expression> values) {
@@ -55,12 +60,16 @@ final class NumericSplitting {
     }
   }
 
-  NumericSplitting(ColumnAllocator allocator) {
+  private NumericSplitting(ColumnAllocator allocator) {
     this.allocator = allocator;
   }
 
   /** Returns an equivalent plan with the same outputs. It must have no DISTINCT call. */
-  PlanNode splitPlan(PlanNode root) {
+  public static PlanNode splitNumerics(PlanNode root, RuleContext context) {
+    return new NumericSplitting(context.getAllocator()).splitPlan(root);
+  }
+
+  private PlanNode splitPlan(PlanNode root) {
     for (Join join : Plans.findNodes(root, Join.class)) {
       for (Expression conjunct : Expressions.splitConjuncts(join.residual())) {
         if (conjunct instanceof Expression.Call call
@@ -70,9 +79,9 @@ final class NumericSplitting {
         }
       }
     }
-    // All uses of a shared input must keep the same columns.
-    for (PlanNode.Shared shared : Plans.findNodes(root, PlanNode.Shared.class)) {
-      shared.outputs().forEach(joinKeys::remove);
+    // The columns of a shared input serve all its references.
+    for (Shared shared : Plans.findNodes(root, Shared.class)) {
+      shared.input().outputs().forEach(joinKeys::remove);
     }
     PlanNode plan = splitNode(root);
     return PlanNodes.createProject(
@@ -82,6 +91,9 @@ final class NumericSplitting {
   private PlanNode splitNode(PlanNode original) {
     if (original instanceof Union union) {
       return splitUnion(union);
+    }
+    if (original instanceof Shared shared) {
+      return splitReference(shared);
     }
     PlanNode node = PlanNodes.mapChildren(original, this::splitNode);
     return switch (node) {
@@ -115,6 +127,31 @@ final class NumericSplitting {
       case Window window -> splitWindow(window);
       default -> node;
     };
+  }
+
+  private PlanNode splitReference(Shared shared) {
+    SplitInput input = sharedInputs.get(shared.id());
+    if (input == null) {
+      input = new SplitInput(splitNode(shared.input()), Map.copyOf(splitColumns));
+      sharedInputs.put(shared.id(), input);
+    }
+    Map<Column, Column> renames = SharedInputs.mapToOutputs(shared);
+    List<Column> outputs =
+        input.plan().outputs().stream()
+            .map(PlanNodes.createCopyMapping(renames, allocator))
+            .toList();
+    for (Column column : shared.input().outputs()) {
+      SplitNumeric split = input.splitColumns().get(column);
+      splitColumns.compute(
+          renames.get(column),
+          (_, _) ->
+              split == null
+                  ? null
+                  : split.withParts(
+                      Expressions.substitute(split.value(), renames),
+                      Expressions.substitute(split.scale(), renames)));
+    }
+    return new Shared(shared.id(), input.plan(), outputs);
   }
 
   /** Splits the stored NUMERIC columns whose domains prove that a long DECIMAL holds them. */

@@ -43,8 +43,15 @@ public final class PlanNodes {
     return PlanTraversal.replaceInput(node, input);
   }
 
-  public static PlanNode transformBottomUp(PlanNode node, UnaryOperator<PlanNode> mapper) {
-    return PlanTraversal.transformBottomUp(node, mapper);
+  /** Applies {@code mapper} to each node after its children, and once in each shared subplan. */
+  public static PlanNode transformBottomUp(PlanNode root, UnaryOperator<PlanNode> mapper) {
+    return transformBottomUp(root, mapper, new SharedRewrites());
+  }
+
+  private static PlanNode transformBottomUp(
+      PlanNode node, UnaryOperator<PlanNode> mapper, SharedRewrites rewrites) {
+    return mapper.apply(
+        rewrites.mapChildren(node, child -> transformBottomUp(child, mapper, rewrites)));
   }
 
   /** Returns a node that emits exactly {@code columns} of {@code input}, in that order. */
@@ -178,14 +185,25 @@ public final class PlanNodes {
     return new Shared(-2 - allocator.allocate("shared", DataType.BIGINT).id(), input);
   }
 
-  /** Returns a copy of the repeatable logical {@code plan}, with a new column in place of each. */
+  /** Returns another reference to the subplan of {@code shared}, with new columns. */
+  public static Shared copyReference(Shared shared, ColumnAllocator allocator) {
+    return (Shared) copyPlan(shared, allocator);
+  }
+
+  /**
+   * Returns a copy of the repeatable logical {@code plan}, with a new column in place of each. It
+   * refers to the same shared subplans.
+   */
   public static PlanNode copyPlan(PlanNode plan, ColumnAllocator allocator) {
-    Map<Column, Column> copies = new HashMap<>();
-    return PlanCopies.copyPlan(
-        plan,
-        column ->
-            copies.computeIfAbsent(column, _ -> allocator.allocate(column.name(), column.type())),
-        allocator);
+    return PlanCopies.copyUpToReferences(
+        plan, createCopyMapping(new HashMap<>(), allocator), allocator);
+  }
+
+  /** Returns a function that gives each column which {@code copies} lacks a new one. */
+  public static UnaryOperator<Column> createCopyMapping(
+      Map<Column, Column> copies, ColumnAllocator allocator) {
+    return column ->
+        copies.computeIfAbsent(column, _ -> allocator.allocate(column.name(), column.type()));
   }
 
   public static Map<Column, Expression> mapToNulls(List<Column> columns) {

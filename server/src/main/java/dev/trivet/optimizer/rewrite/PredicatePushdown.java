@@ -22,10 +22,24 @@ import java.util.Set;
 
 /** Moves each conjunct as close to the scans as it can go. Every node keeps its outputs. */
 public final class PredicatePushdown {
-  private PredicatePushdown() {}
+  private final RuleContext context;
+  private final SharedRewrites sharedRewrites = new SharedRewrites();
+
+  /** An instance serves one plan. */
+  public PredicatePushdown(RuleContext context) {
+    this.context = context;
+  }
+
+  public static PlanNode pushPredicates(PlanNode root, RuleContext context) {
+    return new PredicatePushdown(context).push(root, List.of());
+  }
+
+  RuleContext getContext() {
+    return context;
+  }
 
   /** Returns a plan for the rows of {@code node} that satisfy {@code predicates}. */
-  public static PlanNode push(PlanNode node, List<Expression> predicates) {
+  public PlanNode push(PlanNode node, List<Expression> predicates) {
     TimeSlice.checkpoint();
     List<Expression> conjuncts = Predicates.normalize(predicates);
     if (conjuncts.stream().anyMatch(Predicates::isNeverTrue)) {
@@ -36,7 +50,7 @@ public final class PredicatePushdown {
       case Filter filter ->
           push(filter.input(), PlanNodes.concat(List.of(filter.predicate()), conjuncts));
       case Project project -> pushThroughProject(project, conjuncts);
-      case Join join -> JoinPushdown.push(join, conjuncts);
+      case Join join -> JoinPushdown.push(this, join, conjuncts);
       case Union union -> pushThroughUnion(union, conjuncts);
       case Aggregate aggregate -> pushThroughGroups(aggregate, aggregate.keys(), conjuncts);
       case Window window -> pushThroughGroups(window, window.partitionKeys(), conjuncts);
@@ -44,7 +58,7 @@ public final class PredicatePushdown {
           PlanNodes.replaceInput(sort, push(sort.input(), conjuncts));
       default ->
           PlanNodes.createFilter(
-              PlanNodes.mapChildren(node, child -> push(child, List.of())), conjuncts);
+              sharedRewrites.mapChildren(node, child -> push(child, List.of())), conjuncts);
     };
   }
 
@@ -64,7 +78,7 @@ public final class PredicatePushdown {
         PlanNodes.replaceFilter(scan, Expressions.combineConjuncts(filter)), conjuncts);
   }
 
-  private static PlanNode pushThroughProject(Project project, List<Expression> conjuncts) {
+  private PlanNode pushThroughProject(Project project, List<Expression> conjuncts) {
     Map<Column, Expression> definitions =
         PlanNodes.mapByIndex(project.outputs(), project.expressions());
     definitions.values().removeIf(ExpressionProperties::isVolatile);
@@ -74,7 +88,7 @@ public final class PredicatePushdown {
         PlanNodes.replaceInput(project, push(project.input(), movable)), conjuncts);
   }
 
-  private static PlanNode pushThroughUnion(Union union, List<Expression> conjuncts) {
+  private PlanNode pushThroughUnion(Union union, List<Expression> conjuncts) {
     return PlanNodes.mapChildren(
         union,
         child ->
@@ -88,8 +102,7 @@ public final class PredicatePushdown {
    * A predicate on the keys keeps or drops whole groups, unless it tells equal values apart.
    * Without keys, an empty input is a group.
    */
-  private static PlanNode pushThroughGroups(
-      Unary node, List<Column> keys, List<Expression> conjuncts) {
+  private PlanNode pushThroughGroups(Unary node, List<Column> keys, List<Expression> conjuncts) {
     List<Expression> movable =
         conjuncts.stream()
             .filter(conjunct -> !keys.isEmpty() && Predicates.canMoveTo(conjunct, Set.copyOf(keys)))

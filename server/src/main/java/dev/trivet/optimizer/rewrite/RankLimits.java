@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Tells a window that the filter above it keeps only the first rows of each partition. */
-final class RankLimits {
+public final class RankLimits {
   private static final Map<String, RankLimit.Function> FUNCTIONS =
       Map.of(
           "row_number", RankLimit.Function.ROW_NUMBER,
@@ -27,7 +27,7 @@ final class RankLimits {
 
   private RankLimits() {}
 
-  static PlanNode rewrite(PlanNode node) {
+  public static PlanNode limitWindow(PlanNode node) {
     // A rank depends only on preceding rows. Other functions may read the rows beyond the limit.
     if (!(node instanceof Filter(Window window, Expression predicate))
         || !window.calls().stream().allMatch(call -> FUNCTIONS.containsKey(call.function()))) {

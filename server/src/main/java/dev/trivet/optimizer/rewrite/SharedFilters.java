@@ -2,7 +2,6 @@ package dev.trivet.optimizer.rewrite;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expression.Or;
@@ -17,51 +16,57 @@ import java.util.Map;
 import java.util.Set;
 
 /** Keeps a common table expression that is computed once from computing rows which no use reads. */
-final class SharedFilters {
-  /** For each shared input, its uses with the filter above each. */
-  private final Map<Integer, List<Use>> uses = new HashMap<>();
+public final class SharedFilters {
+  /** For each shared input, the filter above each reference, over the input's columns. */
+  private final Map<Integer, List<Expression>> predicates = new HashMap<>();
 
-  private record Use(List<Column> outputs, Expression predicate) {}
+  private final SharedRewrites rewrites = new SharedRewrites();
+  private final RuleContext context;
 
-  private SharedFilters() {}
+  private SharedFilters(RuleContext context) {
+    this.context = context;
+  }
 
   /**
    * Pushes into each shared input, for each of its outputs, the OR of all uses' conjuncts on it.
    */
-  static PlanNode pushIntoSharedInputs(PlanNode root) {
-    SharedFilters filters = new SharedFilters();
-    filters.collectUses(root, Constant.TRUE);
-    return PlanNodes.transformBottomUp(
-        root, node -> node instanceof Shared shared ? filters.restrict(shared) : node);
+  public static PlanNode pushIntoSharedInputs(PlanNode root, RuleContext context) {
+    SharedFilters filters = new SharedFilters(context);
+    filters.collectPredicates(root, Constant.TRUE);
+    return filters.restrictInputs(root);
   }
 
-  private void collectUses(PlanNode node, Expression predicate) {
+  private void collectPredicates(PlanNode node, Expression predicate) {
     if (node instanceof Shared shared) {
-      uses.computeIfAbsent(shared.id(), _ -> new ArrayList<>())
-          .add(new Use(shared.outputs(), predicate));
+      List<Expression> arms = predicates.computeIfAbsent(shared.id(), _ -> new ArrayList<>());
+      arms.add(
+          Expressions.substitute(
+              predicate, PlanNodes.mapByIndex(shared.outputs(), shared.input().outputs())));
+      if (arms.size() > 1) {
+        return;
+      }
     }
-    node.children()
-        .forEach(
-            child ->
-                collectUses(
-                    child, node instanceof Filter filter ? filter.predicate() : Constant.TRUE));
+    for (PlanNode child : node.children()) {
+      collectPredicates(child, node instanceof Filter filter ? filter.predicate() : Constant.TRUE);
+    }
   }
 
-  private PlanNode restrict(Shared shared) {
-    List<Expression> arms =
-        requireNonNull(uses.get(shared.id())).stream()
-            .map(
-                use ->
-                    Expressions.substitute(
-                        use.predicate(), PlanNodes.mapByIndex(use.outputs(), shared.outputs())))
-            .toList();
+  private PlanNode restrictInputs(PlanNode node) {
+    return rewrites.mapChildren(
+        node,
+        child ->
+            node instanceof Shared shared
+                ? restrictInput(shared.id(), restrictInputs(child))
+                : restrictInputs(child));
+  }
+
+  private PlanNode restrictInput(int sharedId, PlanNode input) {
+    Or anyUse = new Or(requireNonNull(predicates.get(sharedId)));
     List<Expression> conjuncts =
-        shared.outputs().stream()
-            .map(column -> Predicates.projectDisjunction(new Or(arms), Set.of(column)))
+        input.outputs().stream()
+            .map(column -> Predicates.projectDisjunction(anyUse, Set.of(column)))
             .filter(conjunct -> !conjunct.equals(Constant.TRUE))
             .toList();
-    return conjuncts.isEmpty()
-        ? shared
-        : new Shared(shared.id(), PredicatePushdown.push(shared.input(), conjuncts));
+    return conjuncts.isEmpty() ? input : new PredicatePushdown(context).push(input, conjuncts);
   }
 }

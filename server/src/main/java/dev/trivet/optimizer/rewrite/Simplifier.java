@@ -14,36 +14,42 @@ import dev.trivet.sql.planner.PlanProperties;
 import java.util.List;
 
 /** Local simplifications of one node whose children are already simplified. */
-final class Simplifier {
+public final class Simplifier {
   private Simplifier() {}
 
-  static PlanNode simplify(PlanNode node) {
+  /**
+   * Mirrors RIGHT joins, which the search does not accept. Folded constants and {@code LIMIT 0}
+   * drop operands that could fail, as in PostgreSQL, and another LIMIT gets its input's order.
+   */
+  public static PlanNode normalizeNode(PlanNode node) {
     return switch (node) {
+      case Join join when join.type().tracksRightMatches() && join.type() != JoinType.FULL ->
+          PlanNodes.createJoin(
+              requireNonNull(PlanNodes.findSwappedType(join.type())),
+              /* left= */ join.right(),
+              /* right= */ join.left(),
+              join.residual(),
+              join.outputs(),
+              null);
       case Project project ->
           new Project(
               project.input(),
               project.outputs(),
               project.expressions().stream().map(ConstantFolder::fold).toList());
-      case Join join -> simplifyJoin(join);
       case Sort sort -> simplifySort(sort);
       default -> node;
     };
   }
 
-  private static PlanNode simplifyJoin(Join join) {
-    JoinType type = join.type();
-    if (type.tracksRightMatches() && type != JoinType.FULL) {
-      JoinType swapped = requireNonNull(PlanNodes.findSwappedType(type));
-      return PlanNodes.createJoin(
-          swapped, join.right(), join.left(), join.residual(), join.outputs(), null);
-    }
-    if ((type == JoinType.SINGLE || type == JoinType.LEFT)
+  public static PlanNode simplifySingleRowJoin(PlanNode node) {
+    if (node instanceof Join join
+        && (join.type() == JoinType.SINGLE || join.type() == JoinType.LEFT)
         && PlanProperties.hasExactlyOneRow(join.right())) {
       JoinType simpler = join.residual().equals(Constant.TRUE) ? JoinType.INNER : JoinType.LEFT;
       return PlanNodes.createJoin(
           simpler, join.left(), join.right(), join.residual(), join.outputs(), null);
     }
-    return join;
+    return node;
   }
 
   /** Moves a LIMIT without an order into the ordered subquery that it reads, as users expect. */

@@ -1,6 +1,5 @@
 /**
- * Rewrites of the logical plan that need no cost model. Each is a function from a plan to an
- * equivalent plan; {@link dev.trivet.optimizer.rewrite.Rewriter} gives their order. Depends on
- * {@code plan}, {@code expression} and the aggregate function catalog.
+ * The {@link dev.trivet.optimizer.rewrite.Rule} interface, and the rewrites of the logical plan
+ * that need no cost model. {@code Rules} in the parent package gives their names and order.
  */
 package dev.trivet.optimizer.rewrite;

@@ -4,11 +4,13 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.ErrorCalls;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.rewrite.ExpressionErrors;
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.Rule;
 import dev.trivet.optimizer.skew.Terms;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
@@ -85,14 +87,17 @@ public final class DeferredJoins {
    * Returns a plan with the outputs of {@code root}, or null if {@code extent} defers no join that
    * a smaller extent does not.
    */
-  public static @Nullable PlanNode propose(
-      PlanNode root,
-      Estimator estimator,
-      ColumnAllocator allocator,
-      Extent extent,
-      boolean isForced) {
-    return LateMaterialization.replaceTopJoin(
-        root, sort -> new DeferredJoins(estimator, allocator, sort, isForced).proposePlan(extent));
+  public static Rule createRule(Extent extent) {
+    return (root, context) ->
+        LateMaterialization.replaceTopJoin(
+            root,
+            sort ->
+                new DeferredJoins(
+                        context.getEstimator(),
+                        context.getAllocator(),
+                        sort,
+                        context.isForced(Optimization.DEFERRED_JOINS))
+                    .proposePlan(extent));
   }
 
   private @Nullable PlanNode proposePlan(Extent extent) {

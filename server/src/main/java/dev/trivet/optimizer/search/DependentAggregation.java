@@ -1,11 +1,13 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.Estimate;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
-import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.RuleContext;
+import dev.trivet.optimizer.rewrite.SharedRewrites;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.JoinType;
@@ -28,6 +30,7 @@ public final class DependentAggregation {
   private final Estimator estimator;
   private final ColumnAllocator allocator;
   private final double minReduction;
+  private final SharedRewrites sharedRewrites = new SharedRewrites();
   private boolean hasChanged;
 
   private DependentAggregation(Estimator estimator, ColumnAllocator allocator, boolean isForced) {
@@ -37,7 +40,15 @@ public final class DependentAggregation {
   }
 
   /** Returns a plan with the rows of {@code root}, or null if it has no such join. */
-  public static @Nullable PlanNode propose(
+  public static @Nullable PlanNode propose(PlanNode root, RuleContext context) {
+    return propose(
+        root,
+        context.getEstimator(),
+        context.getAllocator(),
+        context.isForced(Optimization.EAGER_AGGREGATION));
+  }
+
+  static @Nullable PlanNode propose(
       PlanNode root, Estimator estimator, ColumnAllocator allocator, boolean isForced) {
     DependentAggregation aggregation = new DependentAggregation(estimator, allocator, isForced);
     PlanNode rewritten = aggregation.rewritePlan(root);
@@ -52,7 +63,7 @@ public final class DependentAggregation {
     if (canReorder(node)) {
       return nestLeftJoins(rewriteInputs(node));
     }
-    PlanNode rewritten = PlanNodes.mapChildren(node, this::rewritePlan);
+    PlanNode rewritten = sharedRewrites.mapChildren(node, this::rewritePlan);
     return rewritten instanceof Aggregate aggregate && canReorder(aggregate.input())
         ? splitAggregate(aggregate)
         : rewritten;

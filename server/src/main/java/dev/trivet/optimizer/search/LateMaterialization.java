@@ -11,6 +11,7 @@ import dev.trivet.optimizer.estimate.RowSize;
 import dev.trivet.optimizer.estimate.ScanEstimator;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -75,13 +76,13 @@ public final class LateMaterialization {
   /**
    * Returns a plan with the outputs of {@code root}, or null if {@code root} is no wide top-N join.
    */
-  public static @Nullable PlanNode propose(
-      PlanNode root, Estimator estimator, ColumnAllocator allocator) {
+  public static @Nullable PlanNode propose(PlanNode root, RuleContext context) {
     return replaceTopJoin(
         root,
         sort ->
             sort.keys().getFirst().column().type().isOrderedLong()
-                ? new LateMaterialization(estimator, allocator, sort).propose()
+                ? new LateMaterialization(context.getEstimator(), context.getAllocator(), sort)
+                    .propose()
                 : null);
   }
 
@@ -257,14 +258,10 @@ public final class LateMaterialization {
             outputs);
     lookup.columns().forEach(column -> fetched.put(column, requireNonNull(copies.get(column))));
 
-    Map<Column, Column> renames = copyColumns(candidates.outputs());
-    PlanNode keys =
-        new Shared(
-            candidates.id(),
-            new Project(
-                candidates.input(), List.copyOf(renames.values()), List.copyOf(renames.keySet())));
+    PlanNode keys = PlanNodes.copyReference(candidates, allocator);
     Expression isCandidate =
-        Predicates.createEquality(tableKey, requireNonNull(renames.get(lookup.key())));
+        Predicates.createEquality(
+            tableKey, keys.outputs().get(lookup.key().findIndex(candidates.outputs())));
     PlanNode rows = PlanNodes.createJoin(JoinType.SEMI, table, keys, isCandidate, outputs, null);
     return PlanNodes.createJoin(
         JoinType.SINGLE,

@@ -1,7 +1,9 @@
 package dev.trivet.optimizer.search;
 
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.rewrite.PlanNodes;
+import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.JoinType;
@@ -28,13 +30,14 @@ public final class OuterJoinUnion {
    * Rewrites only the first such join, since each one doubles its inputs. Returns null if there is
    * none.
    */
-  public static @Nullable PlanNode propose(
-      PlanNode root, Estimator estimator, ColumnAllocator allocator, boolean isForced) {
+  public static @Nullable PlanNode propose(PlanNode root, RuleContext context) {
+    Estimator estimator = context.getEstimator();
+    boolean isForced = context.isForced(Optimization.REPLICATION);
     for (Join join : Plans.findNodes(root, Join.class)) {
       if (join.type() == JoinType.LEFT
           && ((isForced && !hasCrossJoin(join.left())) || hasSmallLeftSide(join, estimator))
           && PlanProperties.isRepeatable(join)) {
-        PlanNode union = createUnion(join, estimator, allocator);
+        PlanNode union = createUnion(join, estimator, context.getAllocator());
         return PlanNodes.transformBottomUp(root, node -> node.equals(join) ? union : node);
       }
     }

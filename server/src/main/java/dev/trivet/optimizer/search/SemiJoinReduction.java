@@ -2,6 +2,7 @@ package dev.trivet.optimizer.search;
 
 import dev.trivet.expression.ExpressionPrinter;
 import dev.trivet.expression.ExpressionProperties;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.estimate.Estimator;
 import dev.trivet.optimizer.estimate.JoinEstimator;
 import dev.trivet.optimizer.estimate.JoinGraph;
@@ -10,6 +11,8 @@ import dev.trivet.optimizer.estimate.Reduction;
 import dev.trivet.optimizer.rewrite.GroupingKeys;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.optimizer.rewrite.RuleContext;
+import dev.trivet.optimizer.rewrite.SharedRewrites;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.JoinType;
@@ -38,21 +41,24 @@ public final class SemiJoinReduction {
   private final Estimator estimator;
   private final ColumnAllocator allocator;
   private final double maxKeptFraction;
+  private final SharedRewrites sharedRewrites = new SharedRewrites();
   private int reductionCount;
 
   /** The join of the inputs in {@code mask}. Each key has the subquery's column first. */
   private record Reducer(long mask, List<Predicates.Equality> keys, double keptFraction) {}
 
-  private SemiJoinReduction(Estimator estimator, ColumnAllocator allocator, boolean isForced) {
-    maxKeptFraction = isForced ? Double.POSITIVE_INFINITY : MAX_KEPT_FRACTION;
-    this.estimator = estimator;
-    this.allocator = allocator;
+  private SemiJoinReduction(RuleContext context) {
+    maxKeptFraction =
+        context.isForced(Optimization.SEMI_JOIN_REDUCTION)
+            ? Double.POSITIVE_INFINITY
+            : MAX_KEPT_FRACTION;
+    estimator = context.getEstimator();
+    allocator = context.getAllocator();
   }
 
   /** Returns a plan with the rows of {@code root}, or null if no subquery has a reducer. */
-  public static @Nullable PlanNode propose(
-      PlanNode root, Estimator estimator, ColumnAllocator allocator, boolean isForced) {
-    SemiJoinReduction reduction = new SemiJoinReduction(estimator, allocator, isForced);
+  public static @Nullable PlanNode propose(PlanNode root, RuleContext context) {
+    SemiJoinReduction reduction = new SemiJoinReduction(context);
     PlanNode reduced = reduction.reducePlan(root);
     return reduction.reductionCount == 0 ? null : reduced;
   }
@@ -62,11 +68,11 @@ public final class SemiJoinReduction {
    */
   private PlanNode reducePlan(PlanNode node) {
     if (!JoinGraph.canExtend(node, MAX_REDUCTION_COUNT)) {
-      return PlanNodes.mapChildren(node, this::reducePlan);
+      return sharedRewrites.mapChildren(node, this::reducePlan);
     }
     JoinGraph graph = estimator.getJoinEstimator(node).getGraph();
     if (graph.hasVolatileCondition()) {
-      return PlanNodes.mapChildren(node, this::reducePlan);
+      return sharedRewrites.mapChildren(node, this::reducePlan);
     }
     PlanNode reduced = node;
     for (int index = 0;

@@ -7,6 +7,7 @@ import dev.trivet.optimizer.estimate.JoinGraph;
 import dev.trivet.optimizer.estimate.JoinTrees;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.Predicates;
+import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.Expression;
@@ -39,9 +40,9 @@ public final class TopRejoin {
   /**
    * Returns a plan with the outputs of {@code root}, or null if {@code root} is no wide top-N join.
    */
-  public static @Nullable PlanNode propose(
-      PlanNode root, Estimator estimator, ColumnAllocator allocator) {
-    return LateMaterialization.replaceTopJoin(root, sort -> rejoin(sort, estimator, allocator));
+  public static @Nullable PlanNode propose(PlanNode root, RuleContext context) {
+    return LateMaterialization.replaceTopJoin(
+        root, sort -> rejoin(sort, context.getEstimator(), context.getAllocator()));
   }
 
   private static @Nullable PlanNode rejoin(

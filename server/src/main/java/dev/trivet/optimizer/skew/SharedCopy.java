@@ -9,7 +9,6 @@ import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Filter;
-import dev.trivet.plan.PlanNode.Project;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.WindowCall;
 import java.util.List;
@@ -26,12 +25,7 @@ record SharedCopy(PlanNode original, PlanNode node) {
   }
 
   static SharedCopy create(Shared original, ColumnAllocator allocator) {
-    List<Column> columns = original.outputs();
-    List<Column> copies =
-        columns.stream().map(column -> allocator.allocate(column.name(), column.type())).toList();
-    return new SharedCopy(
-        original,
-        new Shared(original.id(), new Project(original.input(), copies, List.copyOf(columns))));
+    return new SharedCopy(original, PlanNodes.copyReference(original, allocator));
   }
 
   Column renameColumn(Column column) {

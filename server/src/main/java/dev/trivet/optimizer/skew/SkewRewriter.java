@@ -4,10 +4,11 @@ import static dev.trivet.optimizer.skew.Terms.applyFunction;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.execution.window.WindowFunctions;
-import dev.trivet.optimizer.estimate.Estimator;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.PlanNodes;
 import dev.trivet.optimizer.rewrite.PredicatePushdown;
+import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.optimizer.rewrite.SharedInputs;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.Column;
@@ -34,32 +35,25 @@ public final class SkewRewriter {
   /** A rewrite repeats its input in the logical plan, so stacked windows multiply its size. */
   private static final int MAX_INPUT_NODE_COUNT = 200;
 
+  private final RuleContext context;
   private final SkewDetector detector;
   private final ColumnAllocator allocator;
   private boolean hasRewritten;
 
-  private SkewRewriter(SkewDetector detector, ColumnAllocator allocator) {
-    this.detector = detector;
-    this.allocator = allocator;
+  private SkewRewriter(RuleContext context) {
+    this.context = context;
+    allocator = context.getAllocator();
+    detector =
+        new SkewDetector(
+            context.getEstimator(),
+            context.getLaneCount(),
+            context.isForced(Optimization.PARTITION_SPLITTING));
   }
 
-  /**
-   * Returns an equivalent plan that emits at least {@code resultColumns}.
-   *
-   * @param laneCount the lanes of all workers
-   * @param isForced whether to rewrite whatever the estimated sizes
-   */
-  public static PlanNode rewritePlan(
-      PlanNode root,
-      List<Column> resultColumns,
-      Estimator estimator,
-      ColumnAllocator allocator,
-      int laneCount,
-      boolean isForced) {
-    SkewRewriter rewriter =
-        new SkewRewriter(new SkewDetector(estimator, laneCount, isForced), allocator);
+  public static @Nullable PlanNode splitPartitions(PlanNode root, RuleContext context) {
+    SkewRewriter rewriter = new SkewRewriter(context);
     PlanNode result = PlanNodes.transformBottomUp(root, rewriter::rewriteNode);
-    return rewriter.hasRewritten ? ColumnPruner.prune(result, resultColumns) : root;
+    return rewriter.hasRewritten ? ColumnPruner.prune(result, context.getResultColumns()) : null;
   }
 
   private PlanNode rewriteNode(PlanNode node) {
@@ -138,7 +132,7 @@ public final class SkewRewriter {
     return new Window(
         rows instanceof Shared
             ? copy.filterRows(predicate)
-            : PredicatePushdown.push(copy.filterRows(predicate), List.of()),
+            : PredicatePushdown.pushPredicates(copy.filterRows(predicate), context),
         copy.renameColumns(keys),
         window.order().stream()
             .map(key -> key.withColumn(copy.renameColumn(key.column())))

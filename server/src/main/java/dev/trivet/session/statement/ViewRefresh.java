@@ -78,7 +78,7 @@ final class ViewRefresh {
 
   private long refreshFromStates(BoundQuery query) {
     CatalogSnapshot snapshot = context.getSnapshot();
-    PlanNode plan = DerivedPlans.normalizePlan(query);
+    PlanNode plan = DerivedPlans.normalizePlan(query, snapshot);
     String fingerprint = "rows " + PlanFingerprint.compute(plan, query.resultColumns());
     List<TableWatermark> watermarks = AppendedRows.listWatermarks(plan, snapshot);
     Optional<List<TableWatermark>> oldWatermarks =

@@ -15,24 +15,36 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnRenamer {
   private final UnaryOperator<Column> mapping;
 
-  private final boolean keepsSharing;
+  private final SharedInputs sharedInputs;
 
-  private ColumnRenamer(UnaryOperator<Column> mapping, boolean keepsSharing) {
+  /** What becomes of the subplans that {@link PlanNode.Shared} nodes refer to. */
+  private enum SharedInputs {
+    RENAME,
+    KEEP,
+    INLINE
+  }
+
+  private ColumnRenamer(UnaryOperator<Column> mapping, SharedInputs sharedInputs) {
     this.mapping = mapping;
-    this.keepsSharing = keepsSharing;
+    this.sharedInputs = sharedInputs;
   }
 
   public static PlanNode rename(PlanNode plan, UnaryOperator<Column> mapping) {
-    return new ColumnRenamer(mapping, true).renameNode(plan);
+    return new ColumnRenamer(mapping, SharedInputs.RENAME).renameNode(plan);
+  }
+
+  /** Renames the outputs of references, and leaves the shared subplans as they are. */
+  static PlanNode renameUpToReferences(PlanNode plan, UnaryOperator<Column> mapping) {
+    return new ColumnRenamer(mapping, SharedInputs.KEEP).renameNode(plan);
   }
 
   /** Also removes the Shared nodes, whose identifiers differ between two bindings of one text. */
   public static PlanNode renameWithoutSharing(PlanNode plan, UnaryOperator<Column> mapping) {
-    return new ColumnRenamer(mapping, false).renameNode(plan);
+    return new ColumnRenamer(mapping, SharedInputs.INLINE).renameNode(plan);
   }
 
   static AggregateCall renameCall(AggregateCall call, UnaryOperator<Column> mapping) {
-    return new ColumnRenamer(mapping, true).renameAggregateCall(call);
+    return new ColumnRenamer(mapping, SharedInputs.RENAME).renameAggregateCall(call);
   }
 
   private PlanNode renameNode(PlanNode node) {
@@ -61,6 +73,12 @@ public final class ColumnRenamer {
               join.maxResidentBytes());
       case PlanNode.Union union ->
           new PlanNode.Union(union.children().stream().map(this::renameNode).toList(), outputs);
+      case PlanNode.Shared shared ->
+          switch (sharedInputs) {
+            case RENAME -> new PlanNode.Shared(shared.id(), renameNode(shared.input()), outputs);
+            case KEEP -> new PlanNode.Shared(shared.id(), shared.input(), outputs);
+            case INLINE -> renameNode(shared.input());
+          };
       case PlanNode.Unary unary -> renameUnary(unary, renameNode(unary.input()), outputs);
       default -> throw new IllegalArgumentException("not a logical plan: " + node);
     };
@@ -89,7 +107,6 @@ public final class ColumnRenamer {
               window.rankLimit());
       case PlanNode.Sort sort ->
           new PlanNode.Sort(input, renameOrder(sort.keys()), sort.offset(), sort.limit());
-      case PlanNode.Shared shared -> keepsSharing ? new PlanNode.Shared(shared.id(), input) : input;
       default -> throw new IllegalArgumentException("not a logical plan: " + node);
     };
   }

@@ -18,13 +18,26 @@ import java.util.function.UnaryOperator;
  * columns identify a copy.
  */
 public final class PlanCopies {
+  /**
+   * @param scope the root of the plan, or of the shared subplan, that contains {@code node}
+   * @param isExclusive whether a non-repeatable operator of that scope reads {@code node}
+   */
+  private record Visit(PlanNode node, PlanNode scope, boolean isExclusive) {}
+
   private PlanCopies() {}
 
-  /** Returns {@code plan} with each column replaced by {@code mapping}. */
+  /** Returns {@code plan} and its shared subplans with each column replaced by {@code mapping}. */
   public static PlanNode copyPlan(
       PlanNode plan, UnaryOperator<Column> mapping, ColumnAllocator allocator) {
-    recordExclusiveLeaves(plan, mapping, allocator);
+    recordExclusiveLeaves(plan, mapping, allocator, true, false);
     return ColumnRenamer.rename(plan, mapping);
+  }
+
+  /** Like {@link #copyPlan}, but the copy refers to the same shared subplans. */
+  public static PlanNode copyUpToReferences(
+      PlanNode plan, UnaryOperator<Column> mapping, ColumnAllocator allocator) {
+    recordExclusiveLeaves(plan, mapping, allocator, false, false);
+    return ColumnRenamer.renameUpToReferences(plan, mapping);
   }
 
   /**
@@ -34,57 +47,49 @@ public final class PlanCopies {
    */
   public static void checkSingleEvaluation(PlanNode root, ColumnAllocator allocator) {
     Map<Column, Column> evaluatedCopies = new HashMap<>();
+    Map<Column, PlanNode> exclusiveScopes = new HashMap<>();
     Set<Integer> visitedSharedIds = new HashSet<>();
-    Deque<PlanNode> pending = new ArrayDeque<>(List.of(root));
+    Deque<Visit> pending = new ArrayDeque<>(List.of(new Visit(root, root, false)));
     while (!pending.isEmpty()) {
-      PlanNode node = pending.pop();
+      Visit visit = pending.pop();
+      PlanNode node = visit.node();
       // An empty leaf may stand for a pruned subplan, whose columns it then has.
       if (node instanceof PlanNode.Leaf && !PlanProperties.isEmpty(node)) {
         for (Column column : node.outputs()) {
-          Column previous = evaluatedCopies.put(allocator.getOriginal(column), column);
-          if (previous != null && !previous.equals(column)) {
+          Column previous =
+              evaluatedCopies.computeIfAbsent(allocator.getOriginal(column), _ -> column);
+          if (!previous.equals(column)
+              || (visit.isExclusive()
+                  && !exclusiveScopes
+                      .computeIfAbsent(column, _ -> visit.scope())
+                      .equals(visit.scope()))) {
             throw new IllegalStateException(
                 "the plan evaluates a non-repeatable subplan twice, over columns %s and %s"
                     .formatted(previous, column));
           }
         }
-      } else if (!(node instanceof PlanNode.Shared shared) || visitedSharedIds.add(shared.id())) {
-        pending.addAll(node.children());
+      } else if (!(node instanceof PlanNode.Shared shared)) {
+        boolean isExclusive = visit.isExclusive() || !PlanProperties.isOperatorRepeatable(node);
+        node.children().forEach(child -> pending.add(new Visit(child, visit.scope(), isExclusive)));
+      } else if (visitedSharedIds.add(shared.id())) {
+        pending.add(new Visit(shared.input(), shared.input(), false));
       }
     }
   }
 
-  /**
-   * Lets a later rewrite evaluate those leaves of shared inputs twice that no non-repeatable
-   * operator reads any more, because {@code plan} was pruned.
-   */
-  public static void releaseRepeatableLeaves(PlanNode plan, ColumnAllocator allocator) {
-    releaseRepeatableLeaves(plan, false, allocator);
-  }
-
-  private static void releaseRepeatableLeaves(
-      PlanNode node, boolean isInSharedInput, ColumnAllocator allocator) {
-    if (isInSharedInput && !PlanProperties.isOperatorRepeatable(node)) {
-      return;
-    }
-    if (isInSharedInput && node instanceof PlanNode.Leaf) {
-      node.outputs().forEach(allocator::releaseExclusiveCopy);
-    }
-    for (PlanNode child : node.children()) {
-      releaseRepeatableLeaves(child, isInSharedInput || node instanceof PlanNode.Shared, allocator);
-    }
-  }
-
   private static void recordExclusiveLeaves(
-      PlanNode plan, UnaryOperator<Column> mapping, ColumnAllocator allocator) {
-    if (PlanProperties.isOperatorRepeatable(plan)) {
-      plan.children().forEach(child -> recordExclusiveLeaves(child, mapping, allocator));
-      return;
-    }
-    for (PlanNode node : Plans.listNodes(plan)) {
-      if (node instanceof PlanNode.Leaf) {
-        node.outputs()
-            .forEach(column -> allocator.recordExclusiveCopy(column, mapping.apply(column)));
+      PlanNode node,
+      UnaryOperator<Column> mapping,
+      ColumnAllocator allocator,
+      boolean copiesSharedInputs,
+      boolean isAlreadyExclusive) {
+    boolean isExclusive = isAlreadyExclusive || !PlanProperties.isOperatorRepeatable(node);
+    if (isExclusive && node instanceof PlanNode.Leaf) {
+      node.outputs()
+          .forEach(column -> allocator.recordExclusiveCopy(column, mapping.apply(column)));
+    } else if (copiesSharedInputs || !(node instanceof PlanNode.Shared)) {
+      for (PlanNode child : node.children()) {
+        recordExclusiveLeaves(child, mapping, allocator, copiesSharedInputs, isExclusive);
       }
     }
   }

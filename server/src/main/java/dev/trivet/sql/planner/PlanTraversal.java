@@ -64,13 +64,10 @@ public final class PlanTraversal {
           new RankFilter(input, filter.partitionKeys(), filter.order(), filter.limit());
       case Sort sort -> new Sort(input, sort.keys(), sort.offset(), sort.limit());
       case TopFilter top -> new TopFilter(input, top.key(), top.limit());
-      case Shared shared -> new Shared(shared.id(), input);
+      case Shared shared ->
+          new Shared(shared.id(), Plans.select(input, shared.input().outputs()), shared.outputs());
       case PerBucket loop -> new PerBucket(input, loop.groupSize());
       case Exchange exchange -> new Exchange(exchange.id(), input, exchange.routing());
     };
-  }
-
-  public static PlanNode transformBottomUp(PlanNode node, UnaryOperator<PlanNode> mapper) {
-    return mapper.apply(mapChildren(node, child -> transformBottomUp(child, mapper)));
   }
 }

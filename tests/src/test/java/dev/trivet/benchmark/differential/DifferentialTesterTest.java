@@ -131,6 +131,9 @@ class DifferentialTesterTest {
       assertThat(report.failureCount()).as("failures, written to target/differential").isZero();
       assertThat(report.nonEmptyCount()).isGreaterThanOrEqualTo(queryCount / 2);
       assertThat(tester.findUnusedShapes()).as("forced optimizations that never ran").isEmpty();
+      assertThat(tester.findUncomparedRules())
+          .as("rules that no query ran with and without")
+          .isEmpty();
       assertThat(tester.findUnusedCacheOutcomes()).as("cache outcomes of no query").isEmpty();
       assertThat(DerivedPlans.getInternalErrorCount())
           .as("errors of derived plans")

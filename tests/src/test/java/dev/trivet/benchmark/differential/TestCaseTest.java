@@ -2,7 +2,6 @@ package dev.trivet.benchmark.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.trivet.columnar.TrivetException;
 import dev.trivet.optimizer.PlannerSettings;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import java.util.Arrays;
@@ -24,15 +23,7 @@ class TestCaseTest {
 
     assertThat(drawn)
         .containsExactlyElementsOf(
-            Arrays.stream(Optimization.values()).filter(TestCaseTest::canBeForced).toList());
-  }
-
-  private static boolean canBeForced(Optimization optimization) {
-    try {
-      return parseForcedOptimizations(optimization.name()).contains(optimization);
-    } catch (TrivetException _) {
-      return false;
-    }
+            Arrays.stream(Optimization.values()).filter(Optimization::canBeForced).toList());
   }
 
   private static Set<Optimization> parseForcedOptimizations(String value) {
