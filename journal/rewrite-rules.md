@@ -48,3 +48,27 @@ Planning time for 8 workers is the least of 12 passes for each query, in three a
 | Allocated for one pass | 1,040 to 1,054 MB | 1,010 to 1,014 MB |
 
 In 700 generated queries, one rule never fired, and three fired at most five times, with their own queries counted. So each rule has a section in `rules.grammar`.
+
+## The first new rules
+
+Each query was compared with a manual rewrite, on three workers and tables of up to 8M rows, without caches. These are its costs over the
+rewrite's, as the least of two to five runs on a shared machine. Each row is the gain of one rule.
+
+| Rule | Query | Bytes read, before and after | CPU time, before and after |
+|---|---|---|---|
+| `calendar_ranges` | `date_trunc('month', d) = ...` | 29, 1.0 | 5.7, 1.0 |
+| | `extract` of a year and a month | 29, 1.0 | 5.9, 1.0 |
+| | `to_char(d, 'YYYY-MM') = ...` | 29, 1.0 | 112, 1.1 |
+| `constant_joins` | `BETWEEN` two columns of a one-row CTE | 82, 1.0 | 6.0, 1.0 |
+| `unused_joins` | Two unread grouped subqueries | 178, 1.0 | 21, 1.0 |
+| | An unread table below `count(DISTINCT)` and `max` | 12, 1.0 | 5.2, 1.0 |
+
+- **`calendar_ranges` evaluates the filter on every day of the column's domain.** Inverting monotonic functions was the other option. It needs a
+  formula for each function, unit and time zone, and covers neither `to_char` nor a month without its year. Bounding the function on each page has
+  the same gaps, and tells the estimator nothing.
+- Local days have no fixed bounds, and some zones repeat a part of the previous day. So a `timestamptz` is evaluated every six hours, its ranges
+  are widened by 30 hours, and its filter stays. Of 1,174 generated filters in five zones, the rule fired in 509, and all had PostgreSQL's answer.
+- With the three rules, two of the 127 plans changed, and only in a scan's filter. They took 513 to 638 ms to plan.
+
+Not covered: `date_trunc` of hours and minutes, functions of numbers, a function in a join key, which needs runtime filters through it, and joins
+that only a table's enforced key makes removable. That last proof belongs in `UnusedJoins.isUniqueKey`.

@@ -139,6 +139,12 @@ public record PlannerSettings(
     PREDICATE_INFERENCE(true),
     /** Filtering a shared subplan by the OR of its references' filters. */
     SHARED_FILTERS(true),
+    /** Replacing a join with one row of constants by those constants. */
+    CONSTANT_JOINS(true),
+    /** Removing a LEFT join that cannot change the result. */
+    UNUSED_JOINS(true),
+    /** Turning a scan's filter on functions of a date or timestamp into ranges of the column. */
+    CALENDAR_RANGES(true),
     /** Telling a window that a filter keeps only the first ranks of each partition. */
     RANK_LIMITS(true),
     /** Giving an aggregate as few states as possible. */

@@ -7,6 +7,9 @@ import java.util.Objects;
 
 /** Runs those steps of {@link Rules} that need no comparison of costs. */
 public final class Rewriter {
+  /** Bounds the planning time. The plan is right after any number of passes. */
+  private static final int MAX_PASS_COUNT = 8;
+
   private Rewriter() {}
 
   /**
@@ -30,7 +33,24 @@ public final class Rewriter {
             case Rules.Required required ->
                 Objects.requireNonNullElse(required.rewrite().rewritePlan(plan, context), plan);
             case Rules.NamedRule named -> named.applyTo(plan, context);
+            case Rules.Loop loop -> applyLoop(loop, plan, context);
           };
+    }
+    return plan;
+  }
+
+  private static PlanNode applyLoop(Rules.Loop loop, PlanNode root, RuleContext context) {
+    PlanNode plan = root;
+    boolean hasFired = true;
+    for (int pass = 0; hasFired && pass < MAX_PASS_COUNT; pass++) {
+      hasFired = false;
+      for (Rules.NamedRule rule : loop.rules()) {
+        PlanNode rewritten = rule.applyTo(plan, context);
+        if (!rewritten.equals(plan)) {
+          plan = applySteps(loop.cleanup(), rewritten, context);
+          hasFired = true;
+        }
+      }
     }
     return plan;
   }

@@ -4,7 +4,9 @@ import static dev.trivet.optimizer.rewrite.Rule.forEachNode;
 
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.rewrite.AggregateSimplifier;
+import dev.trivet.optimizer.rewrite.CalendarRanges;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
+import dev.trivet.optimizer.rewrite.ConstantJoins;
 import dev.trivet.optimizer.rewrite.DecimalNarrowing;
 import dev.trivet.optimizer.rewrite.DistinctAggregates;
 import dev.trivet.optimizer.rewrite.NumericSplitting;
@@ -15,6 +17,7 @@ import dev.trivet.optimizer.rewrite.RuleContext;
 import dev.trivet.optimizer.rewrite.SharedFilters;
 import dev.trivet.optimizer.rewrite.SharedInputs;
 import dev.trivet.optimizer.rewrite.Simplifier;
+import dev.trivet.optimizer.rewrite.UnusedJoins;
 import dev.trivet.optimizer.search.DeferredJoins;
 import dev.trivet.optimizer.search.DependentAggregation;
 import dev.trivet.optimizer.search.LateMaterialization;
@@ -29,6 +32,11 @@ import java.util.List;
 final class Rules {
   /** A plan that repeats work, or that may have to be abandoned, must be clearly faster. */
   private static final double MAX_RISKY_TIME_FRACTION = 0.95;
+
+  private static final Step PREDICATE_PUSHDOWN =
+      new NamedRule(Optimization.PREDICATE_PUSHDOWN, PredicatePushdown::pushPredicates);
+  private static final Step SHARED_FILTERS =
+      new NamedRule(Optimization.SHARED_FILTERS, SharedFilters::pushIntoSharedInputs);
 
   /** It also drops the unread values that could raise an error. */
   private static final Step COLUMN_PRUNING =
@@ -45,13 +53,22 @@ final class Rules {
           new NamedRule(
               Optimization.SINGLE_ROW_JOINS,
               forEachNode((node, _) -> Simplifier.simplifySingleRowJoin(node))),
-          new NamedRule(Optimization.PREDICATE_PUSHDOWN, PredicatePushdown::pushPredicates),
-          new NamedRule(Optimization.SHARED_FILTERS, SharedFilters::pushIntoSharedInputs),
-          COLUMN_PRUNING);
+          PREDICATE_PUSHDOWN,
+          SHARED_FILTERS,
+          COLUMN_PRUNING,
+          new Loop(
+              List.of(
+                  new NamedRule(
+                      Optimization.CONSTANT_JOINS,
+                      forEachNode((node, _) -> ConstantJoins.inlineConstants(node))),
+                  new NamedRule(
+                      Optimization.UNUSED_JOINS, (plan, _) -> UnusedJoins.removeJoins(plan))),
+              List.of(PREDICATE_PUSHDOWN, SHARED_FILTERS, COLUMN_PRUNING)));
 
   /** These follow {@link #NORMALIZATION}, and may rely on the snapshot's statistics. */
   static final List<Step> SPECIALIZATION =
       List.of(
+          new NamedRule(Optimization.CALENDAR_RANGES, forEachNode(CalendarRanges::rewriteScan)),
           new NamedRule(
               Optimization.RANK_LIMITS, forEachNode((node, _) -> RankLimits.limitWindow(node))),
           new Required(DistinctAggregates::removeDistinctCalls),
@@ -95,6 +112,12 @@ final class Rules {
       return context.applyRule(name, plan, input -> rule.rewritePlan(input, context));
     }
   }
+
+  /**
+   * Rules that can enable each other, and that are repeated until none fires. Each gets a plan with
+   * pushed predicates and pruned columns, because {@code cleanup} follows each one that fires.
+   */
+  record Loop(List<NamedRule> rules, List<Step> cleanup) implements Step {}
 
   /** The form that an {@link Alternative} rewrites. */
   enum Base {

@@ -2,15 +2,19 @@ package dev.trivet.optimizer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.trivet.expression.ExpressionPrinter;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.explain.Explain;
 import dev.trivet.plan.Expression.Constant;
+import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Shared;
 import dev.trivet.plan.Plans;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RulesTest {
   private static final TestPlanner PLANNER = TestPlanner.SILTMARK;
@@ -50,6 +54,39 @@ class RulesTest {
     assertThat(PLANNER.plan(sql).firedRules()).doesNotContain(Optimization.CTE_INLINING);
     assertThat(PLANNER.withSetting("forced_optimizations", "cte_inlining").plan(sql).firedRules())
         .contains(Optimization.CTE_INLINING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "date_trunc('month', sale_date) = DATE '2025-03-01'",
+        "extract(year FROM sale_date) = 2025 AND extract(month FROM sale_date) = 3",
+        "to_char(sale_date, 'YYYY-MM') = '2025-03'",
+        "sale_date >= (SELECT first_day FROM parameters) AND sale_date < (SELECT first_day + 31 FROM parameters)"
+      })
+  void filterOnAMonthBecomesARangeOfTheScan(String condition) {
+    String sql =
+        "WITH parameters AS (SELECT DATE '2025-03-01' AS first_day) SELECT count(*) FROM sales WHERE ";
+    OptimizedPlan plan = PLANNER.plan(sql + condition);
+
+    assertThat(Expressions.splitConjuncts(TestPlanner.findScan(plan, "sales").filter()))
+        .map(ExpressionPrinter::print)
+        .containsExactlyInAnyOrder("sale_date >= '2025-03-01'", "sale_date < '2025-04-01'");
+  }
+
+  @Test
+  void removalOfOneJoinEnablesThatOfAnother() {
+    OptimizedPlan plan =
+        PLANNER.plan(
+            """
+            SELECT count(*) FROM stores
+            LEFT JOIN (SELECT store_id, max(product_id) AS product_id FROM sales GROUP BY 1) a USING (store_id)
+            LEFT JOIN (SELECT DISTINCT product_id FROM sales) b USING (product_id)
+            """);
+
+    assertThat(TestPlanner.findNodes(plan, PlanNode.Scan.class))
+        .map(PlanNode.Scan::tableName)
+        .containsExactly("stores");
   }
 
   @Test

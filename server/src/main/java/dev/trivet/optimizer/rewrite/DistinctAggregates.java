@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * arguments, so it is partitioned by them and no task has to hold one group's whole value set.
  */
 public final class DistinctAggregates {
-  private static final Set<String> DUPLICATE_INSENSITIVE =
+  static final Set<String> DUPLICATE_INSENSITIVE =
       Set.of("min", "max", "any_value", "bool_and", "bool_or");
 
   private final ColumnAllocator allocator;
