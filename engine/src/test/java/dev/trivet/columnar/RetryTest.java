@@ -46,6 +46,7 @@ class RetryTest {
             new ErrorDetail.MissingSection(),
             new ErrorDetail.UnreadableSection(-2, 1, true),
             new ErrorDetail.UnavailableSection(),
+            new ErrorDetail.ConstraintViolation("public", "t", "t_pkey", null),
             new PlanDemand(PlanDemand.Part.FAILING_OPERAND, 3));
     assertThat(details)
         .hasSameSizeAs(ErrorDetail.class.getPermittedSubclasses())
