@@ -72,6 +72,8 @@ With ascending keys, such a statement took 28 ms with and without the key.
 `Table.listGuaranteedKeys` omits unenforced and initially deferred keys, and all keys of internal tables, whose ids are negative. Those
 are the tables of `AS OF`, and those of the validation itself, which would otherwise be optimized into finding nothing.
 
+The rule `enforced_keys` follows normalization, so the result cache and materialized views identify a query without relying on a key.
+
 `GROUP BY` a primary key adds the other columns that the block reads as keys, so the plan is the one that users got by listing them. The
 reverse, replacing dependent keys with `any_value`, was not built: late lookups and eager aggregation look for those columns among the keys.
 

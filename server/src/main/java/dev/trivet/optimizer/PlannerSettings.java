@@ -143,6 +143,8 @@ public record PlannerSettings(
     CONSTANT_JOINS(true),
     /** Removing a LEFT join that cannot change the result. */
     UNUSED_JOINS(true),
+    /** Removing a LEFT join or a DISTINCT that an enforced key makes redundant. */
+    ENFORCED_KEYS(true),
     /** Turning a scan's filter on functions of a date or timestamp into ranges of the column. */
     CALENDAR_RANGES(true),
     /** Telling a window that a filter keeps only the first ranks of each partition. */

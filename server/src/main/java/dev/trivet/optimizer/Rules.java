@@ -9,6 +9,7 @@ import dev.trivet.optimizer.rewrite.ColumnPruner;
 import dev.trivet.optimizer.rewrite.ConstantJoins;
 import dev.trivet.optimizer.rewrite.DecimalNarrowing;
 import dev.trivet.optimizer.rewrite.DistinctAggregates;
+import dev.trivet.optimizer.rewrite.EnforcedKeys;
 import dev.trivet.optimizer.rewrite.NumericSplitting;
 import dev.trivet.optimizer.rewrite.PredicatePushdown;
 import dev.trivet.optimizer.rewrite.RankLimits;
@@ -65,9 +66,12 @@ final class Rules {
                       Optimization.UNUSED_JOINS, (plan, _) -> UnusedJoins.removeJoins(plan))),
               List.of(PREDICATE_PUSHDOWN, SHARED_FILTERS, COLUMN_PRUNING)));
 
-  /** These follow {@link #NORMALIZATION}, and may rely on the snapshot's statistics. */
+  /** These follow {@link #NORMALIZATION}, and may rely on the snapshot's statistics and keys. */
   static final List<Step> SPECIALIZATION =
       List.of(
+          new Loop(
+              List.of(new NamedRule(Optimization.ENFORCED_KEYS, EnforcedKeys::removeOperators)),
+              List.of(COLUMN_PRUNING)),
           new NamedRule(Optimization.CALENDAR_RANGES, forEachNode(CalendarRanges::rewriteScan)),
           new NamedRule(
               Optimization.RANK_LIMITS, forEachNode((node, _) -> RankLimits.limitWindow(node))),

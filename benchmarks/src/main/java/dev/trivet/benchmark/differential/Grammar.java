@@ -42,6 +42,10 @@ final class Grammar {
     return Objects.requireNonNull(rules.get(rule), () -> "the grammar has no rule " + rule);
   }
 
+  boolean hasRule(String rule) {
+    return rules.containsKey(rule);
+  }
+
   boolean isClass(String rule) {
     return getAlternatives("class").contains(rule);
   }

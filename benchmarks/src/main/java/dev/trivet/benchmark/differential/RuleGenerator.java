@@ -25,13 +25,14 @@ final class RuleGenerator {
     List<GeneratedTable> tables = new ArrayList<>();
     for (String name : GRAMMAR.getAlternatives("tables")) {
       Relation relation = new Relation(Sql.of(prefix + name), List.of(), 0);
+      boolean hasColumns = GRAMMAR.hasRule(name + ".columns");
       tables.add(
           new GeneratedTable(
               "TABLE",
               relation,
-              "AS " + deriveText(name + ".rows"),
+              hasColumns ? deriveText(name + ".columns") : "AS " + deriveText(name + ".rows"),
               deriveText(name + ".placement"),
-              List.of(),
+              hasColumns ? GRAMMAR.getAlternatives(name + ".rows") : List.of(),
               1));
     }
     return tables;

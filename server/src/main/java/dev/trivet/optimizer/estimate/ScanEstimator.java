@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -56,6 +57,9 @@ public final class ScanEstimator {
   private final Map<Set<Column>, Double> combinationCounts = new HashMap<>();
   private final ScanSample evaluator;
 
+  /** The table's enforced keys, as far as the scan reads all their columns. */
+  private final List<List<Column>> enforcedKeys;
+
   ScanEstimator(Scan scan, Table table, Batch tableSample) {
     this.scan = scan;
     this.table = table;
@@ -66,6 +70,10 @@ public final class ScanEstimator {
     columns = scan.columns().stream().map(ScanColumn::column).toList();
     evaluator = new ScanSample(sample, columns, isSampleComplete());
     conjuncts = Expressions.splitConjuncts(scan.filter());
+    enforcedKeys =
+        table.listGuaranteedKeys().stream()
+            .flatMap(key -> findColumns(table.findColumnIndexes(key)).stream())
+            .toList();
     scan.columns().forEach(column -> unfiltered.put(column.column(), describeStoredColumn(column)));
   }
 
@@ -79,25 +87,26 @@ public final class ScanEstimator {
   }
 
   /**
-   * Returns the single columns and the distribution key, as far as the statistics suggest that they
-   * are unique.
+   * Returns the enforced keys, and the single columns and the distribution key as far as the
+   * statistics suggest that they are unique.
    */
   List<List<Column>> findUniqueKeys() {
     double minCount = MIN_UNIQUE_FRACTION * getTableRowCount();
-    List<List<Column>> keys = new ArrayList<>();
+    List<List<Column>> keys = new ArrayList<>(enforcedKeys);
     scan.columns().stream()
         .filter(column -> getStatistics(column).getDistinctCount() >= minCount)
         .forEach(column -> keys.add(List.of(column.column())));
-    List<Column> tableKey =
-        table.layout().keyIndexes().stream()
-            .map(this::findColumn)
-            .filter(Objects::nonNull)
-            .toList();
-    if (tableKey.size() == table.layout().keyIndexes().size()
-        && table.statistics().distinctKeys().estimate() >= minCount) {
-      keys.add(tableKey);
+    if (table.statistics().distinctKeys().estimate() >= minCount) {
+      findColumns(table.layout().keyIndexes()).ifPresent(keys::add);
     }
-    return keys;
+    return keys.stream().distinct().toList();
+  }
+
+  /** Returns nothing unless the scan reads all of {@code storageIndexes}. */
+  private Optional<List<Column>> findColumns(List<Integer> storageIndexes) {
+    List<Column> found =
+        storageIndexes.stream().map(this::findColumn).filter(Objects::nonNull).toList();
+    return found.size() == storageIndexes.size() ? Optional.of(found) : Optional.empty();
   }
 
   /** Returns the distinct values of {@code column} in the whole table, NULL included. */
@@ -171,6 +180,16 @@ public final class ScanEstimator {
    * each other.
    */
   double countSampledCombinations(Set<Column> keys) {
+    if (enforcedKeys.stream()
+        .anyMatch(
+            key ->
+                keys.containsAll(key)
+                    && key.stream()
+                        .allMatch(
+                            column ->
+                                requireNonNull(unfiltered.get(column)).nullFraction() == 0))) {
+      return getTableRowCount();
+    }
     return combinationCounts.computeIfAbsent(
         keys,
         _ -> {
@@ -242,7 +261,7 @@ public final class ScanEstimator {
           Math.clamp(
               selectivity, 0.5 * matches.length * rowFraction, MIN_MATCH_COUNT * rowFraction);
     }
-    double rowCount = Math.max(1, getTableRowCount() * selectivity);
+    double rowCount = Math.max(1, Math.min(getTableRowCount() * selectivity, countListedKeys()));
     Map<Column, ColumnEstimate> estimates = new HashMap<>();
     for (Column column : scan.outputs()) {
       estimates.put(column, describeFilteredColumn(column, rowCount, matchingRows));
@@ -250,10 +269,28 @@ public final class ScanEstimator {
     return new Estimate(rowCount, getTableRowCount(), estimates);
   }
 
+  /** Returns the fewest values that the filter lists for an enforced key, which bound the rows. */
+  private double countListedKeys() {
+    return enforcedKeys.stream()
+        .mapToDouble(
+            key ->
+                key.stream()
+                    .mapToDouble(column -> countListedValues(findConjunctsOn(column)))
+                    .reduce(1, (first, second) -> first * second))
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+
   private ColumnEstimate describeStoredColumn(ScanColumn column) {
     ColumnStatistics statistics = getStatistics(column);
     double rowCount = getTableRowCount();
-    double distinctCount = Math.clamp((double) statistics.getDistinctCount(), 1, rowCount);
+    double distinctCount =
+        Math.clamp(
+            enforcedKeys.contains(List.of(column.column()))
+                ? rowCount - statistics.nullCount()
+                : (double) statistics.getDistinctCount(),
+            1,
+            rowCount);
     Domain domain = column.domain();
     ColumnEstimate.Range range = null;
     if (column.column().type().isOrderedLong()) {
