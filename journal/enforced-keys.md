@@ -60,6 +60,14 @@ columns, which is the worst case for the ratio. To time the validation alone, th
 
 Random keys need a scan of the stored key column, so their ratio grows with the table, and passes 30% at some size that was not reached here.
 
+End to end, at 012db03b: two `trivet load` commands of such Parquet files into a new table, with and without enforcement in turn. The CPU time is that
+of the loader and all nodes. An earlier series of wall times on the same host varied by a factor of 1.8 between equal runs, and gave ratios of 0.87 to 1.31.
+
+| Keys | `NOT ENFORCED`, seconds (CPU seconds) | Enforced | Ratio of the medians |
+|---|---|---|---|
+| Ascending | 8.8 (19.6), 7.6 (17.2), 8.7 (19.1) | 8.2 (17.8), 8.4 (18.9), 9.2 (20.1) | 0.97 (0.99), within the noise |
+| Random | 9.7 (23.2), 8.9 (20.9), 10.1 (23.0) | 10.6 (25.0), 10.1 (23.8), 10.4 (24.4) | 1.07 (1.06) |
+
 | One-row `INSERT` statements a second, random keys, autocommit, two runs | `NOT ENFORCED` | Enforced |
 |---|---|---|
 | 1 session | 34, 39 | 24, 28 |
