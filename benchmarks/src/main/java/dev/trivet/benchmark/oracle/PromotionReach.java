@@ -55,8 +55,13 @@ final class PromotionReach extends Variant {
   private void countCustomers(int taskIndex, PartialResult result) {
     Baskets baskets = siltmark.baskets;
     long[] masks = new long[siltmark.customers.count / TASK_COUNT + 1];
+    boolean hasCourtesyCustomer = Baskets.COURTESY_CUSTOMER % TASK_COUNT == taskIndex;
     long endBasket = baskets.getFirstId(filter.endDay());
     for (long basket = baskets.getFirstId(filter.firstDay()); basket < endBasket; basket++) {
+      // Unlike the kind of card, this branch is predictable.
+      if (!hasCourtesyCustomer && baskets.getCardholder(basket) % TASK_COUNT != taskIndex) {
+        continue;
+      }
       int customer = baskets.getCustomer(basket);
       // The remainder of NULL is negative.
       if (customer % TASK_COUNT == taskIndex) {

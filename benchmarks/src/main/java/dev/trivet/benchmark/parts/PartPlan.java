@@ -117,8 +117,9 @@ public final class PartPlan {
   }
 
   /**
-   * Returns the loads from the largest to the smallest, and then the oracle's parts. Those are
-   * short and need no worker, so they fill the time in which the last loads end.
+   * Returns the oracle's own scans, which are the longest parts, and then the loads from the
+   * largest to the smallest. The parts of its common scan need no worker, so they fill the time in
+   * which the last loads end.
    */
   List<Part> listParts() {
     List<Part> parts = new ArrayList<>();
@@ -141,7 +142,9 @@ public final class PartPlan {
     parts.sort(Comparator.comparingLong(part -> -part.rowCount()));
     List<OraclePart> oracleParts = oracle.listParts();
     for (int index = 0; index < oracleParts.size(); index++) {
-      parts.add(createOraclePart(index, oracleParts.get(index)));
+      OraclePart part = oracleParts.get(index);
+      boolean isCommon = part.scanName().equals(OraclePart.COMMON_SCAN);
+      parts.add(isCommon ? parts.size() : 0, createOraclePart(index, part));
     }
     return parts;
   }

@@ -60,8 +60,13 @@ public final class Baskets {
   /** Returns {@link Siltmark#NULL} for 25% of the baskets, and the courtesy customer for 3%. */
   public int getCustomer(long basket) {
     int percentile = cardTypes.drawInt(basket, 100);
-    int customer = customers.drawId(basket);
+    int customer = getCardholder(basket);
     return percentile < 25 ? Siltmark.NULL : percentile < 28 ? COURTESY_CUSTOMER : customer;
+  }
+
+  /** Returns the customer if the basket has a personal card, and otherwise an arbitrary one. */
+  public int getCardholder(long basket) {
+    return customers.drawId(basket);
   }
 
   /** Returns the seconds since midnight, from 07:00 to 22:00. */

@@ -6,17 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import dev.trivet.benchmark.Answer;
 import dev.trivet.benchmark.DatasetLoader.Layout;
 import dev.trivet.benchmark.DuckDb;
+import dev.trivet.benchmark.OracleReference;
 import dev.trivet.benchmark.SiltmarkWorkload;
 import dev.trivet.benchmark.Workload.Table;
 import dev.trivet.benchmark.generator.DuckDbView;
 import dev.trivet.benchmark.generator.TableGenerator;
+import dev.trivet.benchmark.oracle.Oracle;
+import dev.trivet.benchmark.oracle.OraclePart;
+import dev.trivet.benchmark.oracle.PartialResult;
 import dev.trivet.benchmark.parts.PartQueue.Claim;
+import dev.trivet.benchmark.siltmark.Siltmark;
 import dev.trivet.cli.TrivetCommand;
 import dev.trivet.cluster.InProcessCluster;
 import dev.trivet.cluster.InProcessOptions;
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.io.Futures;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.io.Writer;
@@ -92,10 +99,10 @@ class PartLoaderTest {
   @Test
   void partsOfADeadAndOfAStalledMachineAreTakenOver() throws SQLException, InterruptedException {
     PartQueue queue = createQueue();
-    Part abandoned = queue.parts().get(0);
+    Part abandoned = findPart(queue, "sales-0");
     assertThat(queue.claimPart(abandoned, Claim.NONE)).isTrue();
     assertThat(queue.claimPart(abandoned, Claim.NONE)).isFalse();
-    Part delayed = queue.parts().get(1);
+    Part delayed = findPart(queue, "sales-1");
     CountDownLatch started = new CountDownLatch(1);
     Part stalling =
         new Part(
@@ -117,7 +124,7 @@ class PartLoaderTest {
 
   @Test
   void failedPartIsRepeated() throws SQLException {
-    Part part = createQueue().parts().getFirst();
+    Part part = findPart(createQueue(), "sales-0");
     AtomicInteger attemptCount = new AtomicInteger();
     Part.Action failingOnce =
         (label, threadCount) -> {
@@ -131,6 +138,19 @@ class PartLoaderTest {
   }
 
   @Test
+  void resultOfManyChunksIsStoredOnceAndAMissingOneIsReported() throws IOException, SQLException {
+    PartQueue _ = createQueue();
+    OraclePart part = new Oracle(new Siltmark(30_000, 1)).createRepetitionPart(0, 50_000);
+    PartialResult result = OracleReference.computeResult(List.of(part), 1);
+    assertThat(result.encodeBytes().length).isGreaterThan(Batch.MAX_STRING_BYTES);
+    ResultTable table = new ResultTable(cluster.getUrl());
+    assertThat(table.storeResult(0, result, "large")).isTrue();
+    assertThat(table.storeResult(0, result, "large")).isFalse();
+    assertThat(table.mergeResults(1).encodeBytes()).isEqualTo(result.encodeBytes());
+    assertThatCode(() -> table.mergeResults(2)).hasMessageContaining("part_index 1");
+  }
+
+  @Test
   void clusterThatAnotherBenchmarkLoadedIsRefused() {
     runCommand(0, QUERIES + " --queries=q10");
     assertThat(runCommand(1, LOAD_PARTS)).contains("load-parts needs an empty one");
@@ -140,6 +160,10 @@ class PartLoaderTest {
   private PartQueue createQueue() throws SQLException {
     PartPlan plan = PartPlan.createPlanOnce(cluster.getUrl(), WORKLOAD, Layout.KEYED, 50_000L);
     return new PartQueue(cluster.getUrl(), plan.listParts());
+  }
+
+  private static Part findPart(PartQueue queue, String name) {
+    return queue.parts().stream().filter(part -> part.name().equals(name)).findAny().orElseThrow();
   }
 
   private String loadOnePart(Part part) {
