@@ -214,6 +214,8 @@ public final class Node implements AutoCloseable {
     NodeConfig.Throttles throttles = config.throttles();
     Disk disk = new Disk(directory, clock, throttles.diskBytesPerSecond(), throttles.seekBytes());
     lockDirectory(directory);
+    // Handlers of requests may still run when the lock is released.
+    AutoCloseable _ = addService(disk::close);
     OwnerFile ownerFile = new OwnerFile(disk, config.getNodeId());
     ownerFile.claimDirectory();
     disk.addRootCheck(ownerFile::checkUnchangedOwner);

@@ -3,6 +3,7 @@ package dev.trivet.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.trivet.io.disk.Disk;
 import dev.trivet.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,6 +70,21 @@ class NodeConfigTest {
     }
     assertThatThrownBy(() -> Node.assemble(readConfig("other", ""), Function.identity()))
         .hasMessageContaining("node_id = \"w\"; expected a data directory of node other");
+  }
+
+  /** Bug 4400. A request's handler may outlive its node, whose successor then has the directory. */
+  @Test
+  void closedNodeDoesNotChangeItsDataDirectory() throws IOException {
+    Files.writeString(directory.resolve("secret"), "secret\n");
+    Disk disk;
+    try (Node node = Node.assemble(readConfig("w", ""), Function.identity())) {
+      disk = node.getDisks().getFirst();
+      disk.create("kept").close();
+    }
+    assertThatThrownBy(() -> disk.create("loads/late").close()).hasMessageContaining("closed");
+    assertThatThrownBy(() -> disk.delete("kept")).hasMessageContaining("closed");
+    assertThat(directory.resolve("data/loads")).doesNotExist();
+    assertThat(directory.resolve("data/kept")).exists();
   }
 
   private NodeConfig readConfig(String nodeId, String lines) throws IOException {

@@ -19,6 +19,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,11 @@ public final class Disk {
 
   /** Freeing the blocks of a larger file would stall a virtual thread's carrier. */
   private static final long MIN_SLOW_DELETION_BYTES = 16 << 20;
+
+  /** A system call that takes longer is left running, since its device may hang. */
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(2);
+
+  private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(1);
 
   interface SystemCall<T, E extends Exception> {
     T run() throws E;
@@ -73,6 +80,7 @@ public final class Disk {
   private final Set<String> undeletedNames = ConcurrentHashMap.newKeySet();
   private final InjectedFaults faults = new InjectedFaults();
   private final List<Runnable> rootChecks = new CopyOnWriteArrayList<>();
+  private volatile boolean isClosed;
   private volatile @Nullable SpaceReserve spaceReserve;
   private volatile Optional<DirectoryHandle> rootHandle = Optional.empty();
 
@@ -420,6 +428,17 @@ public final class Disk {
     }
   }
 
+  /** Makes all later operations fail, and waits for the running ones. */
+  public void close() {
+    isClosed = true;
+    List<RunningOperation> earlier = listRunningOperations();
+    long deadlineNanos = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
+    while (earlier.stream().anyMatch(runningOperations::contains)
+        && deadlineNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(CLOSE_POLL_INTERVAL.toNanos());
+    }
+  }
+
   DiskQueue getQueue() {
     return queue;
   }
@@ -484,7 +503,15 @@ public final class Disk {
   <T> T runOperation(String verb, String name, FileOperation<T> operation) {
     try {
       faults.checkDevice();
-      T result = trackOperation(0, operation);
+      T result =
+          trackOperation(
+              0,
+              () -> {
+                if (isClosed) {
+                  throw new IOException("the disk is closed");
+                }
+                return operation.run();
+              });
       // An operation that overlaps a power failure must not report success.
       try {
         faults.checkDevice();

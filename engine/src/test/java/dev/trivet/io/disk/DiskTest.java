@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.trivet.columnar.SqlState;
+import dev.trivet.io.Clock;
 import dev.trivet.io.IoAccount;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +72,26 @@ class DiskTest {
     Thread.currentThread().interrupt();
     disk.open("data").close();
     assertThat(Thread.interrupted()).isTrue();
+  }
+
+  @Test
+  void closeWaitsForARunningOperation() {
+    Disk disk = new Disk(directory);
+    CompletableFuture<Void> start = new CompletableFuture<>();
+    Path file = directory.resolve("late");
+    Thread.startVirtualThread(
+        () ->
+            disk.runOperation(
+                "create",
+                "late",
+                () -> {
+                  start.complete(null);
+                  Clock.getSystemClock().sleep(Duration.ofMillis(50));
+                  return Files.createFile(file);
+                }));
+    start.join();
+    disk.close();
+    assertThat(file).exists();
   }
 
   @Test
