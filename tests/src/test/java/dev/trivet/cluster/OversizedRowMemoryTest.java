@@ -37,4 +37,26 @@ class OversizedRowMemoryTest extends ClusterFixture {
       assertThat(receiver.peakMemoryBytes()).as("peak_memory_bytes").isGreaterThan(ROW_BYTES);
     }
   }
+
+  /** Bug 4401. The column has a dictionary, whose longest entry few rows have. */
+  @Test
+  void loadReservesTheBytesOfRareLongStringsOnlyForTheirRows() throws SQLException {
+    cluster =
+        InProcessCluster.start(
+            directory, InProcessOptions.ofWorkers(2).withMemoryBytes(64_000_000));
+    try (SqlClient client = new SqlClient(cluster.connect())) {
+      client.execute(
+          """
+          CREATE TABLE notes AS
+          SELECT id, CASE WHEN id % 3000 = 7 THEN repeat(md5(id::text), 2100) ELSE (id % 5)::text END AS body
+          FROM generate_series(1, 70000) id;
+          UPDATE notes SET id = id + 1 WHERE id % 5 <> 1;
+          CREATE TABLE copied AS SELECT * FROM notes;
+          INSERT INTO copied SELECT * FROM notes LIMIT 100000
+          """);
+      client.assertRows(
+          "SELECT count(*), sum(length(body)) FROM copied",
+          "140000|" + 2 * (70_000 - 24 + 24 * 2100 * 32));
+    }
+  }
 }

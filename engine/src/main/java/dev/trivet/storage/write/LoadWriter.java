@@ -176,8 +176,12 @@ public final class LoadWriter implements BatchSink {
   /** Returns the most memory that this writer needs while it accepts {@code batch}. */
   public long getPeakBytes(Batch batch) {
     long valueBytes = (long) batch.rowCount() * types.size() * Long.BYTES;
-    return getRetainedBytes()
-        + BATCH_COPY_COUNT * (BatchSizes.getMaxStringBytes(batch) + valueBytes);
+    long stringBytes = BatchSizes.getMaxStringBytes(batch);
+    if (stringBytes > Batch.MAX_STRING_BYTES) {
+      // The bound counts a dictionary's longest entry for every row.
+      stringBytes = StagingSlicer.countStringBytes(batch, 0, batch.rowCount());
+    }
+    return getRetainedBytes() + BATCH_COPY_COUNT * (stringBytes + valueBytes);
   }
 
   @Override
