@@ -45,6 +45,15 @@ class PsycopgTest(unittest.TestCase):
                 sql = f"SELECT {placeholder} = ANY({placeholder})"
                 self.assertEqual(self.select_rows(sql, [value, [value]]), [(True,)])
 
+    def test_round_trips_arrays(self):
+        for placeholder, binary in (("%t", False), ("%b", True)):
+            for value in VALUES:
+                # psycopg leaves the type of a list of strings to the server.
+                cast = "::text[]" if value is None or isinstance(value, str) else ""
+                array = [value, None]
+                rows = self.select_rows(f"SELECT {placeholder}{cast}", [array], binary=binary)
+                self.assertEqual(rows, [(array,)])
+
     def test_commits_and_rolls_back(self):
         self.connection.execute("CREATE TABLE psycopg_rows (id int, note text)")
         rows = [(1, "a"), (2, None)]

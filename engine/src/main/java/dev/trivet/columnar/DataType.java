@@ -1,15 +1,24 @@
 package dev.trivet.columnar;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A SQL type. The type alone decides whether its values are longs or byte strings.
+ * A SQL type, which may have other types as parameters. It alone decides its {@link PhysicalType}.
  *
  * @param precision the digit count of a DECIMAL, the maximum length of a CHAR or VARCHAR (0 for
  *     unlimited), and otherwise 0
  * @param scale the fraction digit count of a DECIMAL, and otherwise 0
+ * @param parameters the element type of an ARRAY, and otherwise none. An empty list is not
+ *     serialized, so stored catalogs and plan fingerprints have the same bytes in every release.
  */
-public record DataType(Kind kind, int precision, int scale) {
+public record DataType(
+    Kind kind,
+    int precision,
+    int scale,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<DataType> parameters) {
   public static final int MAX_LONG_PRECISION = 18;
   public static final int MAX_PRECISION = 38;
   public static final int UUID_BYTES = 16;
@@ -74,7 +83,33 @@ public record DataType(Kind kind, int precision, int scale) {
     /** 16 bytes, in the order of their hexadecimal text. */
     UUID,
     /** A quoted literal, NULL or parameter that has no type yet. UTF-8 bytes; never in a plan. */
-    UNKNOWN
+    UNKNOWN,
+    /** The bytes of the {@link ArrayEncoding}. */
+    ARRAY
+  }
+
+  public DataType(Kind kind, int precision, int scale, @Nullable List<DataType> parameters) {
+    this.kind = kind;
+    this.precision = precision;
+    this.scale = scale;
+    this.parameters = parameters == null ? List.of() : List.copyOf(parameters);
+    if (this.parameters.size() != (kind == Kind.ARRAY ? 1 : 0)) {
+      throw new IllegalArgumentException(kind + " cannot have the type parameters " + parameters);
+    }
+  }
+
+  /** Creates a type without type parameters. */
+  public DataType(Kind kind, int precision, int scale) {
+    this(kind, precision, scale, List.of());
+  }
+
+  /** Returns the type of one-dimensional arrays of {@code elementType}. */
+  public static DataType arrayOf(DataType elementType) {
+    if (elementType.isArray()) {
+      throw new TrivetException(
+          SqlState.FEATURE_NOT_SUPPORTED, "a multidimensional array is not supported");
+    }
+    return new DataType(Kind.ARRAY, 0, 0, List.of(elementType));
   }
 
   public static DataType of(Kind kind) {
@@ -91,18 +126,41 @@ public record DataType(Kind kind, int precision, int scale) {
     return new DataType(Kind.DECIMAL, precision, scale);
   }
 
-  /** Returns the type of this family that has no length, precision or scale. */
+  /** Returns the type of this family that has no length, precision or scale at any depth. */
   public DataType withoutModifiers() {
-    return kind == Kind.DECIMAL ? NUMERIC : of(kind);
+    return switch (kind) {
+      case DECIMAL -> NUMERIC;
+      case ARRAY -> arrayOf(getElementType().withoutModifiers());
+      default -> of(kind);
+    };
+  }
+
+  /** Returns whether the type or one of its parameters has a length or a precision. */
+  public boolean hasModifiers() {
+    return isArray() ? getElementType().hasModifiers() : precision > 0;
+  }
+
+  public PhysicalType getPhysicalType() {
+    return switch (kind) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          PhysicalType.LONG;
+      case DECIMAL -> precision <= MAX_LONG_PRECISION ? PhysicalType.LONG : PhysicalType.BYTES;
+      case NUMERIC, CHAR, VARCHAR, TEXT, INTERVAL, UUID, UNKNOWN, ARRAY -> PhysicalType.BYTES;
+    };
   }
 
   /** Returns whether values are held in a {@link LongVector}. */
   public boolean isLong() {
-    return switch (kind) {
-      case DECIMAL -> precision <= MAX_LONG_PRECISION;
-      case NUMERIC, CHAR, VARCHAR, TEXT, INTERVAL, UUID, UNKNOWN -> false;
-      default -> true;
-    };
+    return getPhysicalType() == PhysicalType.LONG;
+  }
+
+  public boolean isArray() {
+    return kind == Kind.ARRAY;
+  }
+
+  /** Returns the parameter of an ARRAY. */
+  public DataType getElementType() {
+    return parameters.getFirst();
   }
 
   public boolean isInteger() {
@@ -129,13 +187,20 @@ public record DataType(Kind kind, int precision, int scale) {
 
   /** Returns whether equal values always have the same physical form; 0.0 and -0.0 do not. */
   public boolean isCanonical() {
-    return !isFloatingPoint() && kind != Kind.NUMERIC && kind != Kind.INTERVAL && !storesPadding();
+    return switch (kind) {
+      case REAL, DOUBLE, NUMERIC, INTERVAL -> false;
+      case ARRAY -> getElementType().isCanonical();
+      default -> !storesPadding();
+    };
   }
 
   /** Returns whether both types give equal values the same key, so a join needs no cast. */
   public boolean isKeyCompatible(DataType other) {
     if (kind == Kind.DECIMAL && other.kind == Kind.DECIMAL) {
       return scale == other.scale && isLong() == other.isLong();
+    }
+    if (isArray() && other.isArray()) {
+      return getElementType().isKeyCompatible(other.getElementType());
     }
     if (storesPadding() != other.storesPadding()) {
       return false;
@@ -152,6 +217,7 @@ public record DataType(Kind kind, int precision, int scale) {
     String length = precision == 0 ? "" : "(" + precision + ")";
     return switch (kind) {
       case DECIMAL -> "numeric(" + precision + "," + scale + ")";
+      case ARRAY -> getElementType() + "[]";
       case DOUBLE -> "double precision";
       case CHAR -> "character" + length;
       case VARCHAR -> "character varying" + length;

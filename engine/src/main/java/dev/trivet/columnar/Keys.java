@@ -28,6 +28,8 @@ public final class Keys {
         builder.appendNull();
       } else if (type.kind() == DataType.Kind.NUMERIC) {
         appendNormalizedNumeric((ByteStringVector) vector, row, builder);
+      } else if (type.isArray()) {
+        ArrayEncoding.appendNormalized(type, (ByteStringVector) vector, row, builder);
       } else if (type.storesPadding()) {
         ByteStringVector strings = (ByteStringVector) vector;
         builder.append(strings.data(), strings.getStart(row), getKeyEnd(type, strings, row));
@@ -74,6 +76,7 @@ public final class Keys {
     return switch (type.kind()) {
       case DECIMAL -> Decimals.compareWide(a, leftRow, b, rightRow);
       case NUMERIC -> Decimals.read(type, a, leftRow).compareTo(Decimals.read(type, b, rightRow));
+      case ARRAY -> ArrayEncoding.compareArrays(type, a, leftRow, b, rightRow);
       case INTERVAL ->
           Arrays.compareUnsigned(
               Interval.read(a, leftRow).encodeKey(), Interval.read(b, rightRow).encodeKey());

@@ -10,7 +10,10 @@ public abstract sealed class VectorBuilder permits LongVectorBuilder, BytesVecto
   private boolean hasNulls;
 
   public static VectorBuilder create(DataType type) {
-    return type.isLong() ? new LongVectorBuilder() : new BytesVectorBuilder();
+    return switch (type.getPhysicalType()) {
+      case LONG -> new LongVectorBuilder();
+      case BYTES -> new BytesVectorBuilder();
+    };
   }
 
   /** Appends one row of {@code source}, which may be NULL. */

@@ -18,6 +18,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.Vector;
 import dev.trivet.expression.text.TextFormat;
+import dev.trivet.expression.value.Errors;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -105,6 +106,9 @@ public final class ParquetColumns {
           builder.primitive(name, LogicalType.timestamp(false, TimeUnit.MICROS), nullable);
       case TIMESTAMPTZ ->
           builder.primitive(name, LogicalType.timestamp(true, TimeUnit.MICROS), nullable);
+      case ARRAY ->
+          throw Errors.createUnsupported(
+              "a Parquet export of column \"%s\" of type %s".formatted(name, type));
       // Parquet's own interval has neither a sign nor microseconds.
       case CHAR, VARCHAR, TEXT, INTERVAL, UNKNOWN ->
           builder.primitive(name, LogicalType.string(), nullable);

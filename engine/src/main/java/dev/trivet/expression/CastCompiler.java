@@ -77,6 +77,9 @@ final class CastCompiler {
     if (source.equals(target) || (DateTimes.isTimestamp(source) && DateTimes.isTimestamp(target))) {
       return true;
     }
+    if (source.isArray() && target.isArray()) {
+      return isIdentity(source.getElementType(), target.getElementType());
+    }
     if (source.isString() && target.isString()) {
       if (source.storesPadding() || target.storesPadding()) {
         return source.kind() != Kind.CHAR;
@@ -115,6 +118,9 @@ final class CastCompiler {
   }
 
   private static Implementation createConversion(DataType source, DataType target) {
+    if (source.isArray() && target.isArray()) {
+      return ElementCalls.compileCast(source, target, ZoneOffset.UTC);
+    }
     if (source.isString() && target.storesPadding()) {
       return Implementation.ofObject(row -> row.formatValue(0, ZoneOffset.UTC));
     }

@@ -48,12 +48,8 @@ public final class Casts {
 
   /** Resolves {@code CAST(argument AS type)}. */
   public static Expression castExplicitly(Expression argument, DataType type, ZoneId zone) {
-    DataType source = argument.type();
-    Set<Kind> kinds = EnumSet.of(source.kind(), type.kind());
-    if (!isAssignable(source, type)
-        && !source.isString()
-        && !kinds.equals(Set.of(Kind.BOOLEAN, Kind.INTEGER))) {
-      throw createCannotCast(source, type);
+    if (!isCastable(argument.type(), type)) {
+      throw createCannotCast(argument.type(), type);
     }
     return convert(argument, type, zone);
   }
@@ -107,6 +103,9 @@ public final class Casts {
 
   /** Returns whether PostgreSQL converts {@code source} to {@code target} in any context. */
   public static boolean isImplicit(DataType source, DataType target) {
+    if (source.isArray() && target.isArray()) {
+      return isImplicit(source.getElementType(), target.getElementType());
+    }
     return source.kind() == Kind.UNKNOWN
         || (source.kind() == Kind.NUMERIC && target.kind() == Kind.DECIMAL)
         || (source.kind() == Kind.TIME && target.kind() == Kind.INTERVAL)
@@ -143,6 +142,13 @@ public final class Casts {
     if (argument instanceof Constant constant && constant.isNull()) {
       return Constant.ofNull(type);
     }
+    if (source.isArray() && type.isArray()) {
+      return convertElements(argument, type, zone);
+    }
+    if (type.isArray() && type.hasModifiers()) {
+      // The cast of an element truncates a string that its input function would refuse.
+      return convert(convert(argument, type.withoutModifiers(), zone), type, zone);
+    }
     if (type.isFloatingPoint()
         && source.kind() == Kind.NUMERIC
         && argument instanceof Cast(Constant text, DataType _)
@@ -157,14 +163,14 @@ public final class Casts {
       return convert(new TextFormat(parsedType, getLiteralZone(zone)).parse(text), type, zone);
     }
     if (source.kind() != Kind.UNKNOWN && !zone.normalized().equals(ZoneOffset.UTC)) {
-      if (source.kind() == Kind.TIMESTAMPTZ) {
+      if (hasZonedText(source)) {
         Expression local =
             type.isString()
                 ? createCall("format_text", TEXT, argument, zone)
                 : Functions.resolve("timezone", List.of(TimeZones.toConstant(zone), argument));
         return convert(local, type, zone);
       }
-      if (type.kind() == Kind.TIMESTAMPTZ) {
+      if (hasZonedText(type)) {
         return source.isString()
             ? createCall("parse_text", type, argument, zone)
             : Functions.resolve(
@@ -181,7 +187,34 @@ public final class Casts {
     return ConstantFolder.foldNode(new Cast(argument, type));
   }
 
+  private static Expression convertElements(Expression array, DataType type, ZoneId zone) {
+    List<Expression> elements = ArrayResolver.findElements(array);
+    return elements == null
+        ? ConstantFolder.foldNode(ElementCalls.createCast(array, type, zone))
+        : ArrayResolver.createArray(
+            type.getElementType(),
+            elements.stream()
+                .map(element -> convert(element, type.getElementType(), zone))
+                .toList());
+  }
+
+  private static boolean hasZonedText(DataType type) {
+    return type.isArray() ? hasZonedText(type.getElementType()) : type.kind() == Kind.TIMESTAMPTZ;
+  }
+
+  private static boolean isCastable(DataType source, DataType target) {
+    if (source.isArray() && target.isArray()) {
+      return isCastable(source.getElementType(), target.getElementType());
+    }
+    return isAssignable(source, target)
+        || source.isString()
+        || EnumSet.of(source.kind(), target.kind()).equals(Set.of(Kind.BOOLEAN, Kind.INTEGER));
+  }
+
   private static boolean isAssignable(DataType source, DataType target) {
+    if (source.isArray() && target.isArray()) {
+      return isAssignable(source.getElementType(), target.getElementType());
+    }
     return isImplicit(source, target)
         || target.isString()
         || extractsTimeOfDay(source, target)

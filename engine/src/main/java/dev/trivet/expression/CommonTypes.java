@@ -43,6 +43,9 @@ public final class CommonTypes {
   }
 
   static boolean isSameCategory(DataType left, DataType right) {
+    if (left.isArray() && right.isArray()) {
+      return isSameCategory(left.getElementType(), right.getElementType());
+    }
     return left.kind() == right.kind()
         || (isNumber(left) && isNumber(right))
         || (isDateTime(left) && isDateTime(right))
@@ -51,7 +54,9 @@ public final class CommonTypes {
 
   /** Orders the kinds of one category by implicit conversion. All string kinds rank equally. */
   static int getRank(DataType type) {
-    return Math.max(NUMBERS.indexOf(type.kind()), DATE_TIMES.indexOf(type.kind()));
+    return type.isArray()
+        ? getRank(type.getElementType())
+        : Math.max(NUMBERS.indexOf(type.kind()), DATE_TIMES.indexOf(type.kind()));
   }
 
   /** Returns a type that holds each expression's values; {@code construct} is for the error. */
@@ -68,8 +73,9 @@ public final class CommonTypes {
         isUniform &= common.equals(type);
         common = getRank(type) > getRank(common) ? type : common;
       } else if ((common.kind() == Kind.TIME && isDateTime(type))
-          || (type.kind() == Kind.TIME && isDateTime(common))) {
-        // PostgreSQL has TIME in the category of dates, but no implicit cast between them.
+          || (type.kind() == Kind.TIME && isDateTime(common))
+          || (type.isArray() && common.isArray())) {
+        // PostgreSQL has these types in one category, but no implicit cast between them.
         throw new TrivetException(
             SqlState.CANNOT_COERCE,
             "%s could not convert type %s to %s"
@@ -117,7 +123,7 @@ public final class CommonTypes {
         switch (other.kind()) {
           case UNKNOWN -> TEXT;
           case DECIMAL -> getDecimalType(operand);
-          default -> DataType.of(other.kind());
+          default -> other.withoutModifiers();
         };
     return Casts.convert(operand, type, zone);
   }

@@ -50,7 +50,7 @@ public final class ComparisonResolver {
       a = Casts.convert(a, DataType.INTERVAL, zone);
       b = Casts.convert(b, DataType.INTERVAL, zone);
     }
-    if (!CommonTypes.isSameCategory(a.type(), b.type())) {
+    if (!isComparable(a.type(), b.type())) {
       throw OverloadResolver.createUndefined(
           Comparison.find(name) == null ? "=" : name, List.of(left, right));
     }
@@ -69,6 +69,13 @@ public final class ComparisonResolver {
     DataType type = findOperandType(a, b);
     return new Call(
         name, List.of(convertOperand(a, type, zone), convertOperand(b, type, zone)), BOOLEAN);
+  }
+
+  /** PostgreSQL compares only arrays of one element type. */
+  private static boolean isComparable(DataType left, DataType right) {
+    return left.isArray()
+        ? left.withoutModifiers().equals(right.withoutModifiers())
+        : CommonTypes.isSameCategory(left, right);
   }
 
   static Expression resolveIn(Expression argument, List<Expression> values, ZoneId zone) {

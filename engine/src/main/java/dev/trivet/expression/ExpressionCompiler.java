@@ -172,6 +172,10 @@ public final class ExpressionCompiler {
       return new RowEvaluator(
           ErrorCalls.RAISE_IMPLEMENTATION, call.arguments(), arguments, call.type());
     }
+    Implementation elementCall = ElementCalls.findImplementation(call);
+    if (elementCall != null) {
+      return new RowEvaluator(elementCall, call.arguments(), arguments, call.type());
+    }
     if (call.function().equals(Expressions.PHYSICAL_VALUE_FUNCTION)) {
       return arguments.getFirst();
     }

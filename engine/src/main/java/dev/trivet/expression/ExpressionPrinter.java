@@ -67,6 +67,9 @@ public final class ExpressionPrinter {
     if (constant.type().isString() && bytes != null && bytes.data().length > 4 * MAX_LENGTH) {
       return "'" + new String(bytes.data(), 0, 4 * MAX_LENGTH, StandardCharsets.UTF_8);
     }
+    if (constant.type().isArray() && bytes != null && bytes.data().length > 4 * MAX_LENGTH) {
+      return "'{...}'";
+    }
     String text =
         new TextFormat(constant.type(), ZoneOffset.UTC).format(Constants.toVector(constant), 0);
     return CommonTypes.isNumber(constant.type()) ? text : "'" + text.replace("'", "''") + "'";

@@ -85,6 +85,9 @@ public final class ExpressionProperties {
   }
 
   private static boolean canCastFail(DataType source, DataType target) {
+    if (source.isArray() && target.isArray()) {
+      return canCastFail(source.getElementType(), target.getElementType());
+    }
     return !(CastCompiler.isIdentity(source, target)
         || CastCompiler.isWidening(source, target)
         || target.isString()

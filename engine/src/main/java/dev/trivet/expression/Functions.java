@@ -69,7 +69,10 @@ public final class Functions {
       return selectAsciiVariant(resolveCall(baseName, arguments, zone));
     }
     if (arguments.size() == 2) {
-      Expression binary = resolveBinary(name, arguments.get(0), arguments.get(1), zone);
+      Expression binary =
+          ArrayResolver.resolveBinary(name, arguments.get(0), arguments.get(1), zone);
+      binary =
+          binary == null ? resolveBinary(name, arguments.get(0), arguments.get(1), zone) : binary;
       if (binary != null) {
         return binary;
       }

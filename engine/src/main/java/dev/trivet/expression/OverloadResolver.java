@@ -105,7 +105,9 @@ final class OverloadResolver {
   }
 
   private static boolean isCoercible(DataType type, DataType parameter) {
-    return isUnknown(parameter) || Casts.isImplicit(type, parameter);
+    return isUnknown(parameter)
+        || (type.isArray() && parameter.isArray())
+        || Casts.isImplicit(type, parameter);
   }
 
   private static boolean isUnknown(DataType type) {
@@ -123,6 +125,10 @@ final class OverloadResolver {
     DataType type =
         switch (parameter.kind()) {
           case UNKNOWN -> TEXT;
+          case ARRAY ->
+              throw new TrivetException(
+                  SqlState.DATATYPE_MISMATCH,
+                  "could not determine polymorphic type because input has type unknown");
           case NUMERIC -> CommonTypes.getDecimalType(argument);
           default -> parameter;
         };

@@ -86,6 +86,7 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
         output.writeInt(interval.days()).writeInt(interval.months());
       }
       case UUID -> output.writeBytes(((ByteStringVector) vector).copyValue(row));
+      case ARRAY -> BinaryArray.writeArray(type, vector, row, 1, output);
       default -> output.writeLong(value);
     }
   }
@@ -137,6 +138,7 @@ public record ValueCodec(TextFormat textFormat, boolean binary) {
         input.readBytes(value);
         yield new Constant(type, null, new Bytes(value));
       }
+      case ARRAY -> BinaryArray.readArray(type, input);
       default -> Constant.ofLong(type, input.readLong());
     };
   }

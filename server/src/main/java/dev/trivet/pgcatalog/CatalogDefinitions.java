@@ -69,7 +69,9 @@ final class CatalogDefinitions {
 
   private static ColumnDefinition parseColumn(String text) {
     String[] parts = text.split("[ =]", 3);
-    DataType type = PgType.valueOf(parts[1].toUpperCase(Locale.ROOT)).getDataType();
+    DataType baseType =
+        PgType.valueOf(parts[1].replace("[]", "").toUpperCase(Locale.ROOT)).getDataType();
+    DataType type = parts[1].endsWith("[]") ? DataType.arrayOf(baseType) : baseType;
     return new ColumnDefinition(parts[0], type, parts.length == 3 ? parts[2] : null);
   }
 

@@ -3,6 +3,8 @@ package dev.trivet.pgcatalog;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A row of a system table, as text by column name. A column that is not set has its default. */
@@ -16,6 +18,13 @@ public final class CatalogRow {
       values.put(columnName, value.toString().replace('\0', '\uFFFD'));
     }
     return this;
+  }
+
+  /** Returns a text that denotes the array of {@code elements}. */
+  static String formatArray(Stream<String> elements) {
+    return elements
+        .map(element -> '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+        .collect(Collectors.joining(",", "{", "}"));
   }
 
   Optional<String> findValue(String columnName) {

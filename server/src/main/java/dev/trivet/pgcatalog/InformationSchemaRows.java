@@ -219,9 +219,13 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
   }
 
   private CatalogRow describeType(CatalogRow row, DataType type) {
-    row.setValue("data_type", PgType.of(type).getSqlName())
+    row.setValue("data_type", type.isArray() ? "ARRAY" : PgType.of(type).getSqlName())
         .setValue("udt_catalog", source.getDatabaseName())
-        .setValue("udt_name", PgType.of(type).getInternalName());
+        .setValue(
+            "udt_name",
+            type.isArray()
+                ? "_" + PgType.of(type.getElementType()).getInternalName()
+                : PgType.of(type).getInternalName());
     return switch (type.kind()) {
       case SMALLINT -> describeNumber(row, Short.SIZE, 2, 0);
       case INTEGER -> describeNumber(row, Integer.SIZE, 2, 0);
@@ -235,7 +239,7 @@ record InformationSchemaRows(CatalogSource source, ObjectListing objects) {
       case DATE -> row.setValue("datetime_precision", 0);
       case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL ->
           row.setValue("datetime_precision", MICROSECOND_DIGITS);
-      case BOOLEAN, TEXT, UUID, UNKNOWN -> row;
+      case BOOLEAN, TEXT, UUID, UNKNOWN, ARRAY -> row;
     };
   }
 

@@ -152,9 +152,7 @@ final class ObjectListing {
                     grant -> List.of(grant.granteeId(), grant.grantorId()),
                     LinkedHashMap::new,
                     Collectors.toList()));
-    return items.values().stream()
-        .map(this::formatAclItem)
-        .collect(Collectors.joining(",", "{", "}"));
+    return CatalogRow.formatArray(items.values().stream().map(this::formatAclItem));
   }
 
   private String formatAclItem(List<Acl.Grant> grants) {

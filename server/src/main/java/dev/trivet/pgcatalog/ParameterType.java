@@ -4,13 +4,14 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 
-/** The type of a statement's parameter. Only parameters can be arrays, for {@code = ANY($1)}. */
+/** The type of a statement's parameter, as the client knows it. */
 public record ParameterType(PgType element, boolean array) {
   /** Leaves the type to be inferred. */
   public static final ParameterType UNSPECIFIED = new ParameterType(PgType.UNKNOWN, false);
 
   public static ParameterType of(DataType type) {
-    return new ParameterType(PgType.of(type), false);
+    return new ParameterType(
+        PgType.of(type.isArray() ? type.getElementType() : type), type.isArray());
   }
 
   public static ParameterType fromOid(int oid) {
@@ -31,8 +32,8 @@ public record ParameterType(PgType element, boolean array) {
     return array ? element.getArrayOid() : element.getOid();
   }
 
-  /** Returns the type of the value that the binder gets. An array is a literal such as {1,2}. */
+  /** Returns the type of the value that the binder gets. */
   public DataType getDataType() {
-    return array ? DataType.UNKNOWN : element.getDataType();
+    return array ? DataType.arrayOf(element.getDataType()) : element.getDataType();
   }
 }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,12 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
           ListedConstraint.streamConstraints(objects).map(ListedConstraint::describeConstraint);
       case "pg_index", "pg_indexes" ->
           ListedConstraint.streamIndexes(objects).map(ListedConstraint::describeIndex);
-      case "pg_type" -> Arrays.stream(PgType.values()).map(PgCatalogRows::describeType);
+      case "pg_type" ->
+          Stream.concat(
+              Arrays.stream(PgType.values()).map(PgCatalogRows::describeType),
+              Arrays.stream(PgType.values())
+                  .filter(type -> type.getArrayOid() != 0)
+                  .map(PgCatalogRows::describeArrayType));
       case "pg_database" ->
           Stream.of(
               describeAccess(objects.getState().database(), "datdba", "datacl")
@@ -192,12 +196,12 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
         .mapToObj(
             index -> {
               ColumnLayout column = columns.get(index);
-              PgType type = PgType.of(column.type());
+
               return new CatalogRow()
                   .setValue("attrelid", relation.oid())
                   .setValue("attname", column.name())
-                  .setValue("atttypid", type.getOid())
-                  .setValue("attlen", type.getLength())
+                  .setValue("atttypid", PgType.getOid(column.type()))
+                  .setValue("attlen", PgType.getLength(column.type()))
                   .setValue("attnum", index + 1)
                   .setValue("atttypmod", PgType.getModifier(column.type()))
                   .setValue("atthasdef", relation.formatDefault(column.name()) != null)
@@ -218,6 +222,22 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
         .setValue("typreceive", type.getFunctionPrefix() + "recv")
         .setValue("typsend", type.getFunctionPrefix() + "send")
         .setValue("typsqlname", type.getSqlName());
+  }
+
+  private static CatalogRow describeArrayType(PgType element) {
+    return new CatalogRow()
+        .setValue("oid", element.getArrayOid())
+        .setValue("typname", "_" + element.getInternalName())
+        .setValue("typlen", -1)
+        .setValue("typcategory", 'A')
+        .setValue("typdelim", ",")
+        .setValue("typelem", element.getOid())
+        .setValue("typarray", 0)
+        .setValue("typinput", "array_in")
+        .setValue("typoutput", "array_out")
+        .setValue("typreceive", "array_recv")
+        .setValue("typsend", "array_send")
+        .setValue("typsqlname", element.getSqlName() + "[]");
   }
 
   private CatalogRow describeRole(User user) {
@@ -242,15 +262,10 @@ record PgCatalogRows(CatalogSource source, ObjectListing objects) {
   private static @Nullable String formatSettings(User role) {
     return role.settings().isEmpty()
         ? null
-        : role.settings().entrySet().stream()
-            .map(setting -> setting.getKey() + "=" + setting.getValue())
-            .sorted()
-            .map(
-                item ->
-                    item.matches("[^\\s\",\\\\{}]*")
-                        ? item
-                        : '"' + item.replaceAll("[\"\\\\]", "\\\\$0") + '"')
-            .collect(Collectors.joining(",", "{", "}"));
+        : CatalogRow.formatArray(
+            role.settings().entrySet().stream()
+                .map(setting -> setting.getKey() + "=" + setting.getValue())
+                .sorted());
   }
 
   private Stream<CatalogRow> describeMemberships(User member) {

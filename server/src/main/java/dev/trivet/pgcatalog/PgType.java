@@ -46,7 +46,7 @@ public enum PgType {
     this.dataType = dataType;
   }
 
-  /** Returns the type by which clients know {@code type}. */
+  /** Returns the type by which clients know {@code type}, which must not be an array. */
   public static PgType of(DataType type) {
     return switch (type.kind()) {
       case BOOLEAN -> BOOL;
@@ -65,11 +65,25 @@ public enum PgType {
       case TIMESTAMPTZ -> TIMESTAMPTZ;
       case INTERVAL -> INTERVAL;
       case UUID -> UUID;
+      case ARRAY ->
+          throw new IllegalArgumentException(type + " has only the PgType of its elements");
     };
+  }
+
+  public static int getOid(DataType type) {
+    return type.isArray() ? of(type.getElementType()).arrayOid : of(type).oid;
+  }
+
+  /** Like {@link #getLength()}, for any type. */
+  public static int getLength(DataType type) {
+    return type.isArray() ? -1 : of(type).length;
   }
 
   /** Returns the {@code atttypmod} that encodes the length, or precision and scale, of a type. */
   public static int getModifier(DataType type) {
+    if (type.isArray()) {
+      return getModifier(type.getElementType());
+    }
     if (type.kind() == DataType.Kind.DECIMAL) {
       return ((type.precision() << Short.SIZE) | type.scale()) + MODIFIER_OFFSET;
     }

@@ -9,6 +9,7 @@ import dev.trivet.columnar.TrivetException;
 import dev.trivet.copy.ValueCodec;
 import dev.trivet.expression.text.TextFormat;
 import dev.trivet.pgcatalog.ParameterType;
+import dev.trivet.pgcatalog.PgType;
 import dev.trivet.session.StaleStatementException;
 import dev.trivet.session.TransactionStatus;
 import dev.trivet.session.result.Client;
@@ -143,8 +144,8 @@ final class MessageWriter implements Client {
           .writeString(column.name())
           .writeInt(0) // The source table and column are unspecified.
           .writeShort(0)
-          .writeInt(column.getTypeOid())
-          .writeShort(column.pgType().getLength())
+          .writeInt(column.typeOid())
+          .writeShort(PgType.getLength(column.type()))
           .writeInt(column.typeModifier())
           .writeShort(format.binary()[i] ? 1 : 0);
     }
@@ -153,7 +154,7 @@ final class MessageWriter implements Client {
 
   @Override
   public void sendRows(RowFormat format, Batch rows) {
-    Batch batch = BinaryArrays.encodeColumns(format, rows);
+    Batch batch = BinaryVectors.encodeColumns(format, rows);
     List<ValueCodec> codecs =
         IntStream.range(0, format.columns().size())
             .mapToObj(

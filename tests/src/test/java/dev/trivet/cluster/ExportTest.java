@@ -107,6 +107,16 @@ class ExportTest extends ExportFixture {
   }
 
   @Test
+  void refusesAnArrayColumn() throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(1));
+    getClient()
+        .assertError(
+            createCall(locateDirectory("arrays"), "SELECT ARRAY[1] AS ids"),
+            "0A000",
+            "\"ids\" of type integer[]");
+  }
+
+  @Test
   void commandEvaluatesItsQueryInTheTimeZoneOfItsRole() throws SQLException {
     startCluster(InProcessOptions.ofWorkers(1));
     executeSql("ALTER ROLE CURRENT_USER SET TimeZone = 'Asia/Tokyo'");

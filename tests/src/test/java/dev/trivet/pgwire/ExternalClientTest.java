@@ -105,7 +105,7 @@ class ExternalClientTest extends SqlClientTestBase {
         "DROP TABLE IF EXISTS psycopg_rows, psycopg_copy, psycopg_binary, reflected, frame CASCADE");
     ProcessBuilder python = new ProcessBuilder(interpreter, "src/test/python/python_clients.py");
     python.environment().put("TRIVET_URL", cluster.getUrl());
-    assertThat(Programs.runProgram(python)).contains("Ran 8 tests");
+    assertThat(Programs.runProgram(python)).contains("Ran 9 tests");
   }
 
   private String runPsql(String command) throws IOException, InterruptedException {

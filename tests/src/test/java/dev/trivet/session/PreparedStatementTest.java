@@ -44,7 +44,10 @@ class PreparedStatementTest extends SqlClientTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"CREATE VIEW parameter_view AS SELECT 1 = ANY(?), 42P02", "SELECT ? < '{10}', 0A000"})
+  @CsvSource({
+    "CREATE VIEW parameter_view AS SELECT 1 = ANY(?), 42P02",
+    "CREATE TABLE parameter_table AS SELECT ? AS a, 0A000"
+  })
   void refusesAParameterThatItCannotKeep(String sql, String sqlState) throws SQLException {
     try (PreparedStatement statement = client.connection().prepareStatement(sql)) {
       statement.setObject(1, new int[] {9});

@@ -25,8 +25,8 @@ public final class Accumulators {
       case "min", "bool_and", "any_value" -> createExtreme(input, type, false);
       case "max", "bool_or" -> createExtreme(input, type, true);
       case "avg" -> new AverageAccumulator(input, call, columns);
-      case "string_agg" ->
-          new ReducingAccumulator<>(input, resultType, new Reducers.Concatenation());
+      case "string_agg", "array_agg" ->
+          new ReducingAccumulator<>(input, resultType, new Reducers.Concatenation(call));
       default -> createStatistic(input, call.function(), type, resultType);
     };
   }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * GROUP} column, which is also the call's one sort key: {@code percentile_cont(fraction, value)},
  * {@code percentile_disc(fraction, value)} and {@code mode(value)}.
  *
+ * <p>{@code array_agg} concatenates arrays. The binder passes {@code ARRAY[value]}, which is never
+ * NULL, so that it skips NULL arguments as every other aggregate does.
+ *
  * <p>The output column of an exact {@code sum} may have any exact type of the argument's scale. A
  * sum that does not fit it is an error.
  */
@@ -61,6 +64,7 @@ public final class AggregateFunctions {
           "any_value",
           "bool_and",
           "bool_or",
+          "array_agg",
           "string_agg");
   private static final Map<String, String> ALIASES =
       Map.of("every", "bool_and", "stddev", "stddev_samp", "variance", "var_samp");
@@ -112,7 +116,12 @@ public final class AggregateFunctions {
   }
 
   public static boolean needsAllRows(String function) {
-    return isOrderedSet(function) || function.equals("string_agg");
+    return isOrderedSet(function) || isConcatenation(function);
+  }
+
+  /** Returns whether {@code function} joins the bytes of its values in the order of their rows. */
+  public static boolean isConcatenation(String function) {
+    return function.equals("string_agg") || function.equals("array_agg");
   }
 
   static @Nullable DataType findSumType(DataType type) {
@@ -141,6 +150,7 @@ public final class AggregateFunctions {
                 default -> type;
               };
           case "any_value", "mode" -> type;
+          case "array_agg" -> type.isArray() ? type : null;
           case "bool_and", "bool_or" -> {
             type = BOOLEAN;
             yield givenType.equals(BOOLEAN) || isUnknown(givenType) ? BOOLEAN : null;

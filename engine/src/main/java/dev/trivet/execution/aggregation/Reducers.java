@@ -10,6 +10,7 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.expression.value.NumericMath;
+import dev.trivet.plan.AggregateCall;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 
@@ -64,12 +65,16 @@ final class Reducers {
   /** Values that each follow their delimiter. The result leaves out the first delimiter. */
   record DelimitedText(byte[] data, int firstDelimiterLength) {}
 
-  /** {@code string_agg} over a window frame. */
-  record Concatenation() implements Reducer<DelimitedText> {
+  /** {@code string_agg} or {@code array_agg}, which has no delimiter, over a window frame. */
+  record Concatenation(AggregateCall call) implements Reducer<DelimitedText> {
     @Override
     public DelimitedText read(CallInput input, Batch batch, int row) {
-      ByteStringVector delimiters = (ByteStringVector) input.getArgument(batch, 1);
-      byte[] delimiter = delimiters.isNull(row) ? new byte[0] : delimiters.copyValue(row);
+      byte[] delimiter =
+          call.arguments().size() > 1
+                  && input.getArgument(batch, 1) instanceof ByteStringVector delimiters
+                  && !delimiters.isNull(row)
+              ? delimiters.copyValue(row)
+              : new byte[0];
       byte[] value = ((ByteStringVector) input.getArgument(batch, 0)).copyValue(row);
       return new DelimitedText(concatenate(delimiter, value), delimiter.length);
     }
@@ -92,8 +97,8 @@ final class Reducers {
       return OBJECT_BYTES + 3 * state.data().length;
     }
 
-    private static byte[] concatenate(byte[] first, byte[] second) {
-      SortedGroup.checkStringLength(first.length + second.length);
+    private byte[] concatenate(byte[] first, byte[] second) {
+      SortedGroup.checkResultLength(call, first.length + second.length);
       return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
     }
   }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.value.Errors;
 import java.util.List;
 
 /**
@@ -16,11 +17,7 @@ import java.util.List;
 public record Signature(String function, List<DataType> argumentTypes, DataType resultType) {
   /** Returns PostgreSQL's error for a call that matches no signature. */
   public static TrivetException createUndefinedError(String name, List<DataType> argumentTypes) {
-    String arguments =
-        argumentTypes.stream()
-            .map(type -> DataType.of(type.kind()))
-            .map(Signature::getTypeName)
-            .collect(joining(", "));
+    String arguments = argumentTypes.stream().map(Errors::getTypeName).collect(joining(", "));
     return new TrivetException(
         SqlState.UNDEFINED_FUNCTION, "function " + name + "(" + arguments + ") does not exist");
   }
@@ -28,9 +25,5 @@ public record Signature(String function, List<DataType> argumentTypes, DataType 
   /** Returns {@code type}, or TEXT for an untyped literal. */
   public static DataType resolveUnknown(DataType type) {
     return type.kind() == DataType.Kind.UNKNOWN ? DataType.TEXT : type;
-  }
-
-  private static String getTypeName(DataType type) {
-    return type.kind() == DataType.Kind.DECIMAL ? "numeric" : type.toString();
   }
 }

@@ -26,18 +26,18 @@ record SortedGroup(RowCursor cursor, long start, long count) {
   /** A quarter of the pool of exchange and I/O buffers that a result must pass through. */
   private static final int MAX_STRING_BYTES = 4 << 20;
 
-  static void checkStringLength(int length) {
+  static void checkResultLength(AggregateCall call, int length) {
     if (length > MAX_STRING_BYTES) {
       throw new TrivetException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "string_agg result exceeds the limit of " + MAX_STRING_BYTES + " bytes");
+          call.function() + " result exceeds the limit of " + MAX_STRING_BYTES + " bytes");
     }
   }
 
   void appendResult(AggregateCall call, VectorBuilder results) {
     DataType type = call.arguments().getLast().type();
     switch (call.function()) {
-      case "string_agg" -> ((BytesVectorBuilder) results).append(concatenate());
+      case "string_agg", "array_agg" -> ((BytesVectorBuilder) results).append(concatenate(call));
       case "mode" -> results.appendRow(findMode(type), 0);
       case "percentile_disc" -> {
         long index = Math.max(0, (long) Math.ceil(getFraction() * count) - 1);
@@ -47,18 +47,19 @@ record SortedGroup(RowCursor cursor, long start, long count) {
     }
   }
 
-  private byte[] concatenate() {
+  private byte[] concatenate(AggregateCall call) {
+    int lastArgument = call.arguments().size() - 1;
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     for (long index = 0; index < count; index++) {
       int row = cursor.seek(start + index);
-      for (int argument = index == 0 ? 0 : 1; argument >= 0; argument--) {
+      for (int argument = index == 0 ? 0 : lastArgument; argument >= 0; argument--) {
         ByteStringVector strings = (ByteStringVector) cursor.getBatch().getColumn(argument);
         if (!strings.isNull(row)) {
           text.write(
               strings.data(), strings.getStart(row), strings.getEnd(row) - strings.getStart(row));
         }
       }
-      checkStringLength(text.size());
+      checkResultLength(call, text.size());
     }
     return text.toByteArray();
   }

@@ -1,5 +1,6 @@
 package dev.trivet.execution.sort;
 
+import dev.trivet.columnar.ArrayEncoding;
 import dev.trivet.columnar.ByteRanges;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
@@ -36,6 +37,7 @@ public final class KeyPrefixes {
       }
       case NUMERIC -> encodeDouble(Decimals.read(type, vector, row).doubleValue());
       case INTERVAL -> encodeInterval(Interval.read(strings, row));
+      case ARRAY -> ArrayEncoding.isByteOrdered(type) ? encodeString(data, start, length) : 0;
       default -> encodeString(data, start, length);
     };
   }
@@ -61,6 +63,7 @@ public final class KeyPrefixes {
         || switch (type.kind()) {
           case DECIMAL, INTERVAL -> prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
           case NUMERIC -> false;
+          case ARRAY -> ArrayEncoding.isByteOrdered(type) && (prefix & 0xFF) <= STRING_BYTES;
           default -> (prefix & 0xFF) <= STRING_BYTES;
         };
   }

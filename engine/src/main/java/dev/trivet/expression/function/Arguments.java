@@ -2,6 +2,7 @@ package dev.trivet.expression.function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.columnar.ArrayReader;
 import dev.trivet.columnar.ByteStringVector;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.Decimals;
@@ -55,7 +56,7 @@ public final class Arguments {
     row = newRow;
   }
 
-  int getRow() {
+  public int getRow() {
     return row;
   }
 
@@ -67,11 +68,11 @@ public final class Arguments {
     return types[index];
   }
 
-  Vector getVector(int index) {
+  public Vector getVector(int index) {
     return vectors[index];
   }
 
-  boolean isNull(int index) {
+  public boolean isNull(int index) {
     return vectors[index].isNull(row);
   }
 
@@ -102,6 +103,13 @@ public final class Arguments {
 
   Interval getInterval(int index) {
     return Interval.read((ByteStringVector) vectors[index], row);
+  }
+
+  /** Returns a cursor over a non-NULL array. */
+  public ArrayReader readArray(int index) {
+    ArrayReader reader = new ArrayReader(types[index], vectors[index], row);
+    Strings.chargeLongOperation(reader.getRemainingBytes());
+    return reader;
   }
 
   public byte[] getBytes(int index) {

@@ -23,6 +23,7 @@ public final class FunctionRegistry {
   /** The functions that implement casts, operators and clauses. A statement cannot name them. */
   public static final Set<String> INTERNAL_NAMES =
       Set.of(
+          "array_subscript",
           "check_scale",
           "convert_from_char",
           "convert_to_char",
@@ -34,6 +35,7 @@ public final class FunctionRegistry {
           "parse_text",
           "require_object",
           "similar_to",
+          ArrayFunctions.CONSTRUCTOR,
           IntervalQualifier.FUNCTION,
           SampleFunction.NAME,
           SaturatingDateCasts.TIMESTAMP_FUNCTION,
@@ -58,6 +60,7 @@ public final class FunctionRegistry {
     SaturatingDateCasts.register(registry);
     TimeFunctions.register(registry);
     UuidFunctions.register(registry);
+    ArrayFunctions.register(registry);
     SystemTypeFunctions.register(registry);
     FormattingFunctions.register(registry);
     RowDigestFunction.register(registry);

@@ -11,7 +11,8 @@ import java.util.stream.IntStream;
 /**
  * One signature of a function or operator.
  *
- * @param parameters NUMERIC accepts any decimal, TEXT any string and UNKNOWN any type
+ * @param parameters NUMERIC accepts any decimal, TEXT any string, {@link #ANY_ARRAY} any array and
+ *     UNKNOWN any type
  * @param resultType derives the result type from the coerced arguments
  */
 public record Overload(
@@ -19,6 +20,8 @@ public record Overload(
     Set<Trait> traits,
     Function<List<Expression>, DataType> resultType,
     Implementation implementation) {
+  static final DataType ANY_ARRAY = DataType.arrayOf(DataType.UNKNOWN);
+
   /** The optional properties of an overload. */
   public enum Trait {
     /** The last parameter may repeat. */

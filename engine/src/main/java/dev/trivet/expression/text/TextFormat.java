@@ -43,6 +43,10 @@ public record TextFormat(DataType type, ZoneId zone) {
       ((BytesVectorBuilder) builder).append(UuidText.parse(data, start, end));
       return;
     }
+    if (type.isArray()) {
+      ArrayText.parseArray(type, zone, data, start, end, builder);
+      return;
+    }
     long value =
         switch (type.kind()) {
           case SMALLINT, INTEGER, BIGINT, DECIMAL ->
@@ -79,6 +83,7 @@ public record TextFormat(DataType type, ZoneId zone) {
       case TIME -> DateTimePrinter.formatTime(value);
       case UUID -> new String(formatBytes(vector, row), UTF_8);
       case INTERVAL -> IntervalText.format(Interval.read((ByteStringVector) vector, row));
+      case ARRAY -> ArrayText.formatArray(type, zone, vector, row);
       case CHAR, VARCHAR, TEXT, UNKNOWN -> {
         String text = new String(((ByteStringVector) vector).copyValue(row), UTF_8);
         int padding = type.kind() == Kind.CHAR ? type.precision() - Strings.getLength(text) : 0;

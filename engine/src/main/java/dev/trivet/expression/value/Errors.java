@@ -1,7 +1,6 @@
 package dev.trivet.expression.value;
 
 import dev.trivet.columnar.DataType;
-import dev.trivet.columnar.DataType.Kind;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 
@@ -55,6 +54,6 @@ public final class Errors {
 
   /** Returns the name of {@code type} without its length or precision. */
   public static String getTypeName(DataType type) {
-    return type.kind() == Kind.DECIMAL ? "numeric" : DataType.of(type.kind()).toString();
+    return type.withoutModifiers().toString();
   }
 }

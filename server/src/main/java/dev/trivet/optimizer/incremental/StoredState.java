@@ -49,7 +49,9 @@ public record StoredState(Table view, Table table, List<TableWatermark> watermar
     PlanNode state = subplan.getStatePlan();
     if (state.outputs().isEmpty()
         || state.outputs().size() > SqlLimits.MAX_COLUMN_COUNT
-        || state.outputs().stream().anyMatch(column -> column.type().equals(DataType.UNKNOWN))) {
+        || state.outputs().stream()
+            .anyMatch(
+                column -> column.type().equals(DataType.UNKNOWN) || column.type().isArray())) {
       return false;
     }
 

@@ -3,6 +3,7 @@ package dev.trivet.optimizer.skew;
 import static dev.trivet.optimizer.skew.Terms.applyFunction;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.window.WindowFunctions;
 import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.rewrite.ColumnPruner;
@@ -163,7 +164,7 @@ public final class SkewRewriter {
   /** Without ORDER BY all rows are peers, so a RANGE frame holds them all. */
   private static boolean isTotal(WindowCall call, Window window) {
     return !WindowFunctions.isWindowFunction(call.function())
-        && !call.function().equals("string_agg")
+        && !AggregateFunctions.isConcatenation(call.function())
         && (call.frame().coversPartition()
             || (window.order().isEmpty() && call.frame().unit() == FrameUnit.RANGE));
   }

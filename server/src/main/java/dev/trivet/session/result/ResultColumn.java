@@ -2,38 +2,24 @@ package dev.trivet.session.result;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.pgcatalog.PgType;
-import dev.trivet.sql.binder.ArrayType;
-import org.jspecify.annotations.Nullable;
 
-/**
- * One column of a result, with the type of its vectors and the type that the client sees.
- *
- * @param elementType null unless the values are the text of arrays, as in a query of the catalog
- */
-public record ResultColumn(
-    String name, DataType type, PgType pgType, int typeModifier, @Nullable PgType elementType) {
+/** One column of a result, with the type of its vectors and the type that the client sees. */
+public record ResultColumn(String name, DataType type, int typeOid, int typeModifier) {
   public static ResultColumn of(String name, DataType type) {
-    return of(name, type, type, null);
+    return of(name, type, type, false);
   }
 
+  /** If {@code isVector}, the values are the text of an {@code int2vector}. */
   public static ResultColumn of(
-      String name, DataType type, DataType declaredType, @Nullable ArrayType array) {
-    if (array == null) {
-      return new ResultColumn(name, type, PgType.of(type), PgType.getModifier(declaredType), null);
-    }
+      String name, DataType type, DataType declaredType, boolean isVector) {
     return new ResultColumn(
         name,
         type,
-        array.isVector() ? PgType.INT2VECTOR : PgType.of(type),
-        -1,
-        PgType.of(array.elementType()));
+        isVector ? PgType.INT2VECTOR.getOid() : PgType.getOid(type),
+        PgType.getModifier(declaredType));
   }
 
   public boolean isVector() {
-    return pgType == PgType.INT2VECTOR;
-  }
-
-  public int getTypeOid() {
-    return elementType == null || isVector() ? pgType.getOid() : elementType.getArrayOid();
+    return typeOid == PgType.INT2VECTOR.getOid();
   }
 }

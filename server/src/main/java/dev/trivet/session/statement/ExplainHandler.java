@@ -113,6 +113,9 @@ record ExplainHandler(Statement.Explain explain, StatementHandler explained)
   private List<ResultColumn> getColumns() {
     return List.of(
         new ResultColumn(
-            "QUERY PLAN", DataType.TEXT, explain.json() ? PgType.JSON : PgType.TEXT, -1, null));
+            "QUERY PLAN",
+            DataType.TEXT,
+            (explain.json() ? PgType.JSON : PgType.TEXT).getOid(),
+            -1));
   }
 }

@@ -37,7 +37,7 @@ record QueryCommands(StatementContext context, QueryRecord record) {
                     query.names().get(i),
                     query.resultColumns().get(i).type(),
                     query.declaredTypes().get(i),
-                    query.arrayTypes().get(query.resultColumns().get(i))))
+                    query.vectorColumns().contains(query.resultColumns().get(i))))
         .toList();
   }
 

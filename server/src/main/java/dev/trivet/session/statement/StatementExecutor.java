@@ -23,11 +23,8 @@ import dev.trivet.sql.binder.Parameters;
 import dev.trivet.sql.parser.ParsedStatement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Describes statements, and runs each with its {@link StatementHandler}. */
@@ -77,8 +74,7 @@ public final class StatementExecutor {
   public PreparedStatement prepare(ParsedStatement parsed, List<ParameterType> declaredTypes) {
     checkTransactionStatus(parsed.statement());
     Parameters parameters =
-        Parameters.ofTypes(declaredTypes.stream().map(ParameterType::getDataType).toList())
-            .withElementTypes(getElementTypes(declaredTypes));
+        Parameters.ofTypes(declaredTypes.stream().map(ParameterType::getDataType).toList());
     List<ResultColumn> columns;
     try (MemoryReservation _ = reserveWorkingMemory(parsed, List.of());
         StatementContext context = new StatementContext(session, parameters)) {
@@ -113,7 +109,7 @@ public final class StatementExecutor {
       List<ResultColumn> actual) {
     if (described == null
         || !matchColumns(described, actual, ResultColumn::name)
-        || !matchColumns(described, actual, ResultColumn::pgType)) {
+        || !matchColumns(described, actual, ResultColumn::typeOid)) {
       throw new StaleStatementException();
     }
     if (!matchColumns(described, actual, ResultColumn::typeModifier)) {
@@ -148,26 +144,21 @@ public final class StatementExecutor {
   }
 
   public Result execute(ParsedStatement parsed, QueryRecord record) {
-    return execute(parsed, List.of(), Map.of(), record);
+    return execute(parsed, List.of(), record);
   }
 
   public Result execute(PreparedStatement prepared, List<Constant> parameters, QueryRecord record) {
     ParsedStatement parsed = Objects.requireNonNull(prepared.parsed());
-    Map<Integer, DataType> elementTypes = getElementTypes(prepared.parameterTypes());
+
     return prepared.literalZone().equals(session.settings().getZone())
-        ? execute(parsed, parameters, elementTypes, record)
-        : Casts.parseLiteralsIn(
-            prepared.literalZone(), () -> execute(parsed, parameters, elementTypes, record));
+        ? execute(parsed, parameters, record)
+        : Casts.parseLiteralsIn(prepared.literalZone(), () -> execute(parsed, parameters, record));
   }
 
-  private Result execute(
-      ParsedStatement parsed,
-      List<Constant> parameters,
-      Map<Integer, DataType> elementTypes,
-      QueryRecord record) {
+  private Result execute(ParsedStatement parsed, List<Constant> parameters, QueryRecord record) {
     checkTransactionStatus(parsed.statement());
     try {
-      return runStatement(parsed, parameters, elementTypes, record);
+      return runStatement(parsed, parameters, record);
     } catch (TrivetException error) {
       throw recordError(parsed.statement(), error);
     }
@@ -184,10 +175,7 @@ public final class StatementExecutor {
   }
 
   private Result runStatement(
-      ParsedStatement parsed,
-      List<Constant> parameters,
-      Map<Integer, DataType> elementTypes,
-      QueryRecord record) {
+      ParsedStatement parsed, List<Constant> parameters, QueryRecord record) {
     session.transaction().beginStatement();
     StatementHandler handler = handlers.createHandler(parsed);
     if (handler.needsFinishedLoads()) {
@@ -197,9 +185,7 @@ public final class StatementExecutor {
     Result result;
 
     try (MemoryReservation _ = reserveWorkingMemory(parsed, parameters);
-        StatementContext context =
-            new StatementContext(
-                session, Parameters.ofValues(parameters).withElementTypes(elementTypes))) {
+        StatementContext context = new StatementContext(session, Parameters.ofValues(parameters))) {
       if (handler.needsWorkers()) {
         context.requireWorkers();
       }
@@ -207,15 +193,6 @@ public final class StatementExecutor {
     }
     session.transaction().validateConstraints();
     return result;
-  }
-
-  private static Map<Integer, DataType> getElementTypes(List<ParameterType> types) {
-    return IntStream.range(0, types.size())
-        .filter(index -> types.get(index).array())
-        .boxed()
-        .collect(
-            Collectors.toMap(
-                index -> index + 1, index -> types.get(index).element().getDataType()));
   }
 
   private MemoryReservation reserveWorkingMemory(

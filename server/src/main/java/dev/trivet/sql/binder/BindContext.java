@@ -4,7 +4,6 @@ import dev.trivet.catalog.CatalogSnapshot;
 import dev.trivet.catalog.Privilege;
 import dev.trivet.catalog.Table;
 import dev.trivet.catalog.View;
-import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.Casts;
 import dev.trivet.io.cpu.TimeSlice;
@@ -20,11 +19,9 @@ import dev.trivet.sql.planner.PlanContext;
 import dev.trivet.sql.planner.PlanProperties;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -41,7 +38,6 @@ final class BindContext {
   private final Typing typing;
   private final PlanContext plans;
   private final Set<Long> relationIds = new HashSet<>();
-  private final Map<Expression, DataType> arrayElementTypes = new HashMap<>();
   private final IdentityHashMap<SqlExpression, Expression> setElements = new IdentityHashMap<>();
   private final WrittenForms writtenForms = new WrittenForms();
   private final ExpressionMatcher matcher;
@@ -133,11 +129,6 @@ final class BindContext {
   /** Returns the modifiable stack of the scans in the FROM clauses that are being bound. */
   List<PrimaryKeyScan> getPrimaryKeyScans() {
     return primaryKeyScans;
-  }
-
-  /** Returns the modifiable element types of the results of {@code array_agg}. */
-  Map<Expression, DataType> getArrayElementTypes() {
-    return arrayElementTypes;
   }
 
   /** Returns the modifiable value of each call that {@link CatalogSetCalls} expanded. */

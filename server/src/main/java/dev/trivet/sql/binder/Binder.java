@@ -329,7 +329,7 @@ public final class Binder {
         relation.names(),
         context.getPlans().getAllocator(),
         context.getRelationIds(),
-        CatalogArrays.findArrayTypes(context, root, relation.columns()),
+        new CatalogArrays(context).findVectorColumns(root, relation.columns()),
         context.getPlans().getRecursiveTables().stream()
             .map(table -> table.mapTerms(this::deferErrorsIfGuarded))
             .toList(),

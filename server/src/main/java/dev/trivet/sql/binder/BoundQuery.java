@@ -6,7 +6,6 @@ import dev.trivet.plan.ColumnAllocator;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.planner.RecursiveTable;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param declaredTypes the type of each result column in PostgreSQL, which omits inferred modifiers
  * @param names the client's name for each result column
  * @param relationIds the tables and views that the text names directly, on which a view depends
- * @param arrayTypes of those result columns that hold the text of an array
+ * @param vectorColumns the result columns that hold the text of an {@code int2vector}
  * @param recursiveTables those that {@code root} can scan, each after those that it reads
  * @param guardedQuery if a subquery of {@code root} can raise an error on a row that no outer row
  *     needs, runs slower plans in which it cannot
@@ -31,7 +30,7 @@ public record BoundQuery(
     List<String> names,
     ColumnAllocator allocator,
     Set<Long> relationIds,
-    Map<Column, ArrayType> arrayTypes,
+    Set<Column> vectorColumns,
     List<RecursiveTable> recursiveTables,
     @Nullable GuardedRetry guardedQuery,
     boolean isConfidential) {
@@ -44,7 +43,7 @@ public record BoundQuery(
         columns.stream().map(Column::name).toList(),
         allocator,
         relationIds,
-        Map.of(),
+        Set.of(),
         List.of(),
         null,
         isConfidential);

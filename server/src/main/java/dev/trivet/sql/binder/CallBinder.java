@@ -5,16 +5,15 @@ import dev.trivet.columnar.SqlState;
 import dev.trivet.execution.aggregation.AggregateFunctions;
 import dev.trivet.execution.aggregation.Signature;
 import dev.trivet.execution.window.WindowFunctions;
+import dev.trivet.expression.ArrayResolver;
 import dev.trivet.expression.ExpressionProperties;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
-import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.Query;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
-import dev.trivet.sql.ast.SqlExpression.LiteralKind;
 import dev.trivet.sql.ast.TypeName;
 import dev.trivet.sql.ast.WindowDefinition;
 import dev.trivet.sql.binder.BlockCalls.BoundCall;
@@ -34,10 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class CallBinder {
   private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
 
-  /** Functions of PostgreSQL that need an array, JSON or set result. */
+  /** Functions of PostgreSQL, most of which have an array, JSON or set result. */
   private static final Set<String> UNSUPPORTED_FUNCTIONS =
       Set.of(
-          "array_agg",
           "json_agg",
           "jsonb_agg",
           "json_object_agg",
@@ -94,20 +92,12 @@ final class CallBinder {
 
   Expression bind(FunctionCall call) {
     String name = call.name();
-    if (name.equals("array_agg") && expressions.getScope().unreachable()) {
-      // It must stay an aggregate, which gives its block one row.
-      SqlExpression argument = new SqlExpression.Literal(LiteralKind.NULL, "", call.position());
-      return bindAggregate(FunctionCall.of("max", List.of(argument), call.position()));
-    }
     Optional<Expression> catalogValue = bindCatalogArrayCall(call);
     if (catalogValue.isPresent()) {
       return catalogValue.get();
     }
     if (UNSUPPORTED_FUNCTIONS.contains(name)) {
       throw SqlException.unsupported("function " + name, call.position());
-    }
-    if (ArrayFunctions.SPLIT_FUNCTIONS.contains(name)) {
-      throw SqlException.unsupported("the array of " + name + " as a value", call.position());
     }
     if (name.equals("generate_series") || name.equals("unnest")) {
       throw SqlException.unsupported(name + " outside a FROM clause", call.position());
@@ -131,13 +121,16 @@ final class CallBinder {
       return expressions.bind(
           new SqlExpression.TypeCast(call.arguments().getFirst(), type, call.position()));
     }
-    if (ArrayFunctions.isInspection(call)) {
-      return new ArrayFunctions(context, expressions).bindInspection(call);
-    }
     List<Expression> arguments = expressions.bindAll(castRelationName(call));
-    if (name.startsWith("array_")) {
-      return new CatalogArrays(context, "function " + name, call.position())
-          .bindCall(name, arguments);
+    if (name.equals("parse_ident")) {
+      return IdentifierSplitter.bindCall(context.getTyping(), arguments, call.position());
+    }
+    if (name.startsWith("array_") || name.equals("cardinality")) {
+      checkArrayFunction(call);
+      CatalogArrays catalog = new CatalogArrays(context);
+      if (catalog.isVector(arguments.getFirst())) {
+        return catalog.bindVectorCall(name, arguments);
+      }
     }
     if (name.equals("grouping")) {
       return bindGrouping(arguments, call.position());
@@ -148,6 +141,35 @@ final class CallBinder {
         ? resolveScalarCall(
             name, arguments.stream().map(expressions::isolateIfVolatile).toList(), call.position())
         : result;
+  }
+
+  private static void checkArrayFunction(FunctionCall call) {
+    if (call.name().equals("array_subscript")
+        && call.arguments().getFirst() instanceof FunctionCall inner
+        && inner.name().equals(call.name())) {
+      throw SqlException.unsupported("a multidimensional subscript", call.position());
+    }
+    if (!ArrayResolver.isSupported(call.name(), call.arguments().size())) {
+      throw SqlException.unsupported(
+          "function %s with %d arguments".formatted(call.name(), call.arguments().size()),
+          call.position());
+    }
+  }
+
+  /** Returns the arguments as the aggregate or window function {@code name} takes them. */
+  private List<Expression> wrapElements(String name, List<Expression> arguments) {
+    return name.equals("array_agg") && arguments.size() == 1
+        ? List.of(new ArrayBinder(context, expressions).wrapElement(arguments.getFirst()))
+        : arguments;
+  }
+
+  /** With DISTINCT, the sort key of {@code array_agg} must be its wrapped argument. */
+  private static OrderKey replaceDistinctKey(OrderKey key, Expression array, int position) {
+    if (key.nullsFirst() != key.descending()) {
+      throw SqlException.unsupported(
+          "array_agg with DISTINCT and ASC NULLS FIRST or DESC NULLS LAST", position);
+    }
+    return new OrderKey(array, key.descending(), key.nullsFirst());
   }
 
   /** Returns the arguments, with a relation's literal name as a {@code regclass}. */
@@ -165,38 +187,16 @@ final class CallBinder {
   }
 
   private Optional<Expression> bindCatalogArrayCall(FunctionCall call) {
-
-    boolean isAggregate =
-        call.name().equals("array_agg")
-            && context.isCatalogRead()
-            && call.arguments().size() == 1
-            && call.window() == null
-            && !call.distinct()
-            && !call.withinGroup();
-    if (!isAggregate && !call.name().equals(SqlExpression.FIELD_SELECTION)) {
+    if (!call.name().equals(SqlExpression.FIELD_SELECTION)) {
       return Optional.ofNullable(context.getSetElements().get(call));
     }
-    CatalogArrays arrays = new CatalogArrays(context, call.name(), call.position());
-    Expression operand = expressions.resolveUntyped(expressions.bind(call.arguments().getFirst()));
-    if (isAggregate) {
-      FunctionCall join =
-          new FunctionCall(
-              "string_agg",
-              call.arguments(),
-              false,
-              false,
-              call.order(),
-              false,
-              call.filter(),
-              null,
-              call.position());
-      return Optional.of(
-          arrays.aggregateElements(
-              operand,
-              text -> bindAggregate(join, List.of(text, Constant.ofString(DataType.TEXT, ",")))));
+    if (!context.isCatalogRead()) {
+      throw SqlException.unsupported(call.name(), call.position());
     }
+    Expression row = expressions.resolveUntyped(expressions.bind(call.arguments().getFirst()));
     return Optional.of(
-        arrays.bindField(operand, ((SqlExpression.Literal) call.arguments().getLast()).text()));
+        new CatalogArrays(context)
+            .bindField(row, ((SqlExpression.Literal) call.arguments().getLast()).text()));
   }
 
   private static int countVolatileCalls(List<Expression> operands) {
@@ -264,12 +264,7 @@ final class CallBinder {
               : "WITHIN GROUP is required for ordered-set aggregate " + name,
           call);
     }
-    return bindAggregate(call, expressions.bindAll(call.arguments()));
-  }
-
-  private Expression bindAggregate(FunctionCall call, List<Expression> directArguments) {
-    String name = call.name();
-    List<Expression> arguments = directArguments;
+    List<Expression> arguments = expressions.bindAll(call.arguments());
     // In PostgreSQL's order, which decides a shared parameter's type.
     List<OrderKey> withinGroup = call.withinGroup() ? bindOrder(call.order()) : null;
     Expression filter = bindFilter(call);
@@ -289,6 +284,10 @@ final class CallBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list",
           call.position());
+    }
+    arguments = wrapElements(name, arguments);
+    if (name.equals("array_agg") && call.distinct() && !order.isEmpty()) {
+      order = List.of(replaceDistinctKey(order.getFirst(), arguments.getFirst(), call.position()));
     }
     Signature signature = AggregateFunctions.resolve(name, getTypes(arguments));
     BoundCall bound = createCall(call, signature, arguments, filter, order);
@@ -321,7 +320,7 @@ final class CallBinder {
               + " with OVER",
           call.position());
     }
-    List<Expression> arguments = expressions.bindAll(call.arguments());
+    List<Expression> arguments = wrapElements(name, expressions.bindAll(call.arguments()));
     if (Set.of("lag", "lead").contains(name) && arguments.size() == 3) {
       List<Expression> values =
           context
@@ -420,7 +419,7 @@ final class CallBinder {
   }
 
   private static boolean isOrderSensitive(Signature signature) {
-    return signature.function().equals("string_agg");
+    return AggregateFunctions.isConcatenation(signature.function());
   }
 
   /** An aggregate belongs to the innermost block whose columns it names, also in a subquery. */

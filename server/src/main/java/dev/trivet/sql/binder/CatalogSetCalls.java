@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Expands the set-returning calls with which clients read the columns of keys from {@code
@@ -35,12 +34,13 @@ final class CatalogSetCalls {
     if (!context.isCatalogRead() || scope.unreachable()) {
       return false;
     }
+    CatalogArrays catalog = new CatalogArrays(context);
     Map<FunctionCall, Expression> arrays = new LinkedHashMap<>();
     for (QueryBody.SelectItem item : items) {
       if (unwrapField(item.expression()) instanceof FunctionCall call) {
         findArrayName(call)
             .map(scope::resolveColumn)
-            .filter(CatalogArrays::hasIntegerElements)
+            .filter(catalog::isExpandable)
             .ifPresent(array -> arrays.put(call, array));
       }
     }
@@ -49,19 +49,10 @@ final class CatalogSetCalls {
     }
     Column position = context.getPlans().allocate("position", DataType.INTEGER);
     List<List<Expression>> positions =
-        IntStream.rangeClosed(1, CatalogArrays.MAX_ELEMENT_COUNT)
-            .mapToObj(number -> List.<Expression>of(Constant.ofLong(DataType.INTEGER, number)))
-            .toList();
+        CatalogArrays.listPositions().stream().map(List::of).toList();
     builder.addJoin(
         JoinType.INNER, new PlanNode.Values(List.of(position), positions), Constant.TRUE);
-    CatalogArrays catalog = new CatalogArrays(context, "a set-returning function", 0);
-    List<Expression> lengths =
-        arrays.values().stream()
-            .map(
-                array ->
-                    catalog.bindCall(
-                        "array_length", List.of(array, positions.getFirst().getFirst())))
-            .toList();
+    List<Expression> lengths = arrays.values().stream().map(catalog::bindLength).toList();
     Typing typing = context.getTyping();
     builder.addFilter(typing.resolveCall("<=", position, typing.resolveCall("greatest", lengths)));
     arrays.forEach(

@@ -6,6 +6,7 @@ import static dev.trivet.sql.planner.Conditions.negate;
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.Casts;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
@@ -14,7 +15,6 @@ import dev.trivet.plan.Expressions;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.planner.Conditions;
-import dev.trivet.sql.planner.Plans;
 import dev.trivet.sql.planner.Subquery;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -39,20 +40,6 @@ final class ComparisonBinder {
     this.context = context;
     this.typing = context.getTyping();
     this.expressions = expressions;
-  }
-
-  /**
-   * Returns whether this compares an array parameter with '{}', the only text of an empty array.
-   */
-  private boolean isEmptyArrayTest(SqlExpression.Operation operation) {
-    return List.of("=", "<>").contains(operation.operator())
-        && operation.operands().stream()
-            .anyMatch(new ArrayBinder(context, expressions)::isArrayParameter)
-        && operation.operands().stream()
-            .anyMatch(
-                operand ->
-                    operand instanceof SqlExpression.Literal literal
-                        && literal.text().equals("{}"));
   }
 
   /**
@@ -75,11 +62,6 @@ final class ComparisonBinder {
   }
 
   Expression bindOperation(SqlExpression.Operation operation) {
-    if (isEmptyArrayTest(operation)) {
-      return typing.resolveCall(
-          operation.operator(),
-          operation.operands().stream().map(expressions::bindTextOperand).toList());
-    }
     String operator = operation.operator();
     SqlExpression first = operation.operands().getFirst();
     SqlExpression last = operation.operands().getLast();
@@ -125,7 +107,7 @@ final class ComparisonBinder {
           test.operand() instanceof SqlExpression.Row row ? row.fields() : List.of(test.operand());
       return Expressions.combineConjuncts(
           fields.stream()
-              .map(expressions::bindTextOperand)
+              .map(expressions::bind)
               .map(field -> Conditions.isNull(typing.resolveUntyped(field)))
               .map(applySign)
               .toList());
@@ -256,29 +238,47 @@ final class ComparisonBinder {
       return quantified.all() ? negate(test) : test;
     }
     List<Expression> operand = bindRow(quantified.operand());
-    ArrayBinder arrays = new ArrayBinder(context, expressions);
-    Expression any;
-    if (operator.equals("=") && arrays.isCatalogColumn(quantified.source())) {
-      any =
-          new CatalogArrays(context, "ANY", quantified.position())
-              .bindCall(
-                  "array_contains",
-                  Plans.concatenate(List.of(expressions.bind(quantified.source())), operand));
-    } else {
-      List<Expression> elements =
-          arrays.bindArray(quantified.source(), ConstantFolder::fold).getComparedValues();
-      any =
-          arrays.parseElements(
-              quantified.source(),
-              () ->
-                  operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
-                      ? typing.resolveEqualsAny(operand.getFirst(), elements)
-                      : combineDisjuncts(
-                          elements.stream()
-                              .map(element -> comparator.compare(operand, List.of(element)))
-                              .toList()));
+    DataType comparedType = operand.size() == 1 ? operand.getFirst().type() : DataType.UNKNOWN;
+    if (comparedType.isArray()) {
+      throw SqlException.unsupported("ANY or ALL of an array of arrays", quantified.position());
     }
-    return quantified.all() ? negate(any) : any;
+    return switch (new ArrayBinder(context, expressions)
+        .bindOperand(quantified.source(), comparedType, ConstantFolder::fold)) {
+      case ArrayBinder.ComputedArray(Expression array) ->
+          compareWithArray(quantified, operand, new CatalogArrays(context).convertVector(array));
+      case ArrayBinder.ListedArray array -> {
+        List<Expression> elements = array.getComparedValues();
+        Supplier<Expression> resolver =
+            () ->
+                operator.equals("=") && operand.size() == 1 && !elements.isEmpty()
+                    ? typing.resolveEqualsAny(operand.getFirst(), elements)
+                    : combineDisjuncts(
+                        elements.stream()
+                            .map(element -> comparator.compare(operand, List.of(element)))
+                            .toList());
+        // The elements of a string parameter are parsed in the time zone of the execution.
+        Expression any =
+            quantified.source() instanceof SqlExpression.Parameter
+                ? Casts.parseLiteralsIn(context.getSession().getTimeZone(), resolver::get)
+                : resolver.get();
+        yield quantified.all() ? negate(any) : any;
+      }
+    };
+  }
+
+  private Expression compareWithArray(
+      SqlExpression.Quantified quantified, List<Expression> operand, Expression array) {
+    if (operand.size() != 1) {
+      throw SqlException.unsupported("ANY or ALL of an array of rows", quantified.position());
+    }
+    if (!array.type().isArray()) {
+      throw new SqlException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "op ANY/ALL (array) requires array on right side",
+          quantified.position());
+    }
+    return typing.resolveQuantified(
+        quantified.operator(), quantified.all(), operand.getFirst(), array);
   }
 
   private Expression compareWithSubquery(

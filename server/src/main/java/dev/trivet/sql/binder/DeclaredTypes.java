@@ -4,6 +4,7 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
 import dev.trivet.expression.datetime.IntervalQualifier;
+import dev.trivet.expression.function.ArrayFunctions;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -144,6 +145,10 @@ final class DeclaredTypes {
       case Expression.Coalesce coalesce -> deriveCommonType(type, findArguments(coalesce));
       case Expression.Call call when Set.of("greatest", "least").contains(call.function()) ->
           deriveCommonType(type, call.arguments());
+      case Expression.Call call when call.function().equals(ArrayFunctions.CONSTRUCTOR) ->
+          DataType.arrayOf(deriveCommonType(type.getElementType(), call.arguments()));
+      case Expression.Call call when call.function().equals("array_subscript") ->
+          deriveType(call.arguments().getFirst()).getElementType();
       default -> type.withoutModifiers();
     };
   }

@@ -88,10 +88,6 @@ final class ExpressionBinder {
     return list.stream().map(this::bind).toList();
   }
 
-  Expression bindTextOperand(SqlExpression syntax) {
-    return new ArrayBinder(context, this).bindTextOperand(syntax);
-  }
-
   Expression bindCondition(SqlExpression syntax) {
     return bindBoolean(syntax, clause);
   }
@@ -111,7 +107,7 @@ final class ExpressionBinder {
       values.add(
           syntax instanceof SqlExpression.DefaultValue
               ? bindDefault.apply(values.size())
-              : bindTextOperand(syntax));
+              : bind(syntax));
     }
     for (int index = 0; index < row.size(); index++) {
       Expression value = values.get(index);
@@ -217,8 +213,9 @@ final class ExpressionBinder {
                   new Subquery(
                       Subquery.Kind.EXISTS, bindSubquery(exists.query()).plan(), Constant.TRUE));
       case SqlExpression.ArraySubquery array ->
-          new CatalogArrays(context, "ARRAY with a subquery", array.position())
-              .collectRows(bindSingleColumn(array.query(), array.position()));
+          typing.markUnfolded(
+              new ArrayBinder(context, this)
+                  .collectRows(bindSingleColumn(array.query(), array.position())));
       case SqlExpression.CaseWhen choice -> bindCase(choice);
       case SqlExpression.TypeCast cast -> bindCast(cast);
       case SqlExpression.FunctionCall call -> new CallBinder(context, this).bind(call);
@@ -228,8 +225,8 @@ final class ExpressionBinder {
           throw SqlException.unsupported("a whole-row reference", syntax.position());
       case SqlExpression.Row _ ->
           throw SqlException.unsupported("a row value outside a comparison", syntax.position());
-      case SqlExpression.ArrayValue _ ->
-          throw SqlException.unsupported("an array outside ANY, ALL and unnest", syntax.position());
+      case SqlExpression.ArrayValue array ->
+          new ArrayBinder(context, this).bindConstructor(array, null);
       case SqlExpression.DefaultValue _ ->
           throw new SqlException(
               SqlState.SYNTAX_ERROR, "DEFAULT is not allowed in this context", syntax.position());
@@ -294,7 +291,14 @@ final class ExpressionBinder {
   }
 
   private Expression bindCast(SqlExpression.TypeCast cast) {
-    Expression operand = bindTextOperand(new RegclassLiterals(context).resolveOperand(cast));
+    Expression operand =
+        cast.type().array() && cast.operand() instanceof SqlExpression.ArrayValue array
+            ? new ArrayBinder(context, this)
+                .bindConstructor(array, TypeNames.resolve(cast.type()).getElementType())
+            : bind(new RegclassLiterals(context).resolveOperand(cast));
+    if (cast.type().array() && new CatalogArrays(context).isVector(operand)) {
+      throw SqlException.unsupported("a cast of an int2vector to an array", cast.position());
+    }
     return new CatalogFunctions(context)
         .bindCast(operand, cast.type())
         .orElseGet(() -> TypeNames.bindCast(typing, operand, cast.type()));

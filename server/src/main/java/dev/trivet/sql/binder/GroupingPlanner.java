@@ -216,7 +216,7 @@ final class GroupingPlanner {
       Function<Expression, Column> columns,
       List<SortKey> inputOrder) {
     List<SortKey> order = OrderKey.toSortKeys(call.order(), columns);
-    if (call.function().equals("string_agg")) {
+    if (AggregateFunctions.isConcatenation(call.function())) {
       // PostgreSQL removes duplicates by sorting the arguments.
       order =
           Plans.refineOrder(

@@ -282,7 +282,8 @@ final class ObjectIdentifiers {
         rows.untypedValues());
   }
 
-  private Expression convertToName(Expression value) {
+  /** Returns {@code value} as its name if it is an object identifier. */
+  Expression convertToName(Expression value) {
     String outputFunction = findOutputFunction(value);
     return outputFunction == null ? value : bindCall(outputFunction, value);
   }

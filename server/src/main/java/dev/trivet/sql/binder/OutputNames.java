@@ -53,6 +53,9 @@ final class OutputNames {
       case SqlExpression.ColumnName column -> Optional.of(column.name());
       case SqlExpression.FunctionCall call when call.name().equals(IntervalQualifier.FUNCTION) ->
           call.arguments().stream().findFirst().flatMap(OutputNames::findName);
+      case SqlExpression.FunctionCall call when call.name().equals("array_subscript") ->
+          call.arguments().stream().findFirst().flatMap(OutputNames::findName);
+      case SqlExpression.ArrayValue _, SqlExpression.ArraySubquery _ -> Optional.of("array");
       case SqlExpression.FunctionCall call ->
           Optional.of(CharacterType.getBaseFunction(call.name()));
       case SqlExpression.TypeCast cast -> findName(cast.operand());

@@ -11,9 +11,7 @@ import dev.trivet.sql.SqlException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,20 +21,18 @@ public final class Parameters {
 
   private final List<DataType> types;
   private final @Nullable List<Constant> values;
-  private final Map<Integer, DataType> elementTypes;
+
   private boolean hasUntypedUse;
   private int useCount;
 
-  private Parameters(
-      List<DataType> types, @Nullable List<Constant> values, Map<Integer, DataType> elementTypes) {
-    this.elementTypes = elementTypes;
+  private Parameters(List<DataType> types, @Nullable List<Constant> values) {
     this.types = new ArrayList<>(types);
     this.values = values;
   }
 
   /** Returns parameters for execution. A value of type UNKNOWN acts as a quoted literal. */
   public static Parameters ofValues(List<Constant> values) {
-    return new Parameters(values.stream().map(Constant::type).toList(), values, Map.of());
+    return new Parameters(values.stream().map(Constant::type).toList(), values);
   }
 
   /**
@@ -44,24 +40,7 @@ public final class Parameters {
    * type that is UNKNOWN in {@code declaredTypes} or missing from it.
    */
   public static Parameters ofTypes(List<DataType> declaredTypes) {
-    return new Parameters(declaredTypes, null, Map.of());
-  }
-
-  /**
-   * Returns these parameters with the element type of each array, by parameter number. The value of
-   * an array is a literal such as {1,2}.
-   */
-  public Parameters withElementTypes(Map<Integer, DataType> newElementTypes) {
-    return new Parameters(types, values, newElementTypes);
-  }
-
-  Optional<DataType> findElementType(int number) {
-    return Optional.ofNullable(elementTypes.get(number));
-  }
-
-  /** Returns the literal of an array parameter, which is NULL while the statement is described. */
-  Constant getArrayLiteral(int number) {
-    return values == null ? Constant.ofNull(DataType.UNKNOWN) : values.get(number - 1);
+    return new Parameters(declaredTypes, null);
   }
 
   /** Returns each parameter's type after binding. One that nothing determined is TEXT. */
@@ -159,9 +138,7 @@ public final class Parameters {
 
   Expression bindParameter(int number, int position) {
     useCount++;
-    if (elementTypes.containsKey(number)) {
-      throw SqlException.unsupported("this use of an array parameter", position);
-    }
+
     if (values == null) {
       while (types.size() < number) {
         types.add(DataType.UNKNOWN);

@@ -2,6 +2,8 @@ package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.expression.ArrayResolver;
+import dev.trivet.expression.value.Errors;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
 import dev.trivet.plan.Expressions;
@@ -13,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the functions that read the session, as constants, so every attempt of a query agrees. */
@@ -41,8 +42,8 @@ final class SessionFunctions {
               typing.resolveCall(
                   "age", typing.castExplicitly(getCurrentDate(), getAgeType(first)), first);
           case "current_schemas/1" ->
-              formatPath(expressions.evaluate(typing.castToBoolean(first, name), position));
-          case "pg_typeof/1" -> createText(getTypeName(first.type()));
+              listPath(expressions.evaluate(typing.castToBoolean(first, name), position));
+          case "pg_typeof/1" -> createText(Errors.getTypeName(first.type()));
           // With a column as its argument, it is a catalog function that reads pg_settings.
           case "current_setting/1" ->
               Expressions.findColumns(first).isEmpty()
@@ -88,11 +89,12 @@ final class SessionFunctions {
         });
   }
 
-  private Constant formatPath(Constant includesImplicit) {
-    return createText(
+  private Expression listPath(Constant includesImplicit) {
+    return ArrayResolver.createArray(
+        DataType.TEXT,
         listPathNames(includesImplicit.equals(Constant.TRUE)).stream()
-            .map(ArrayLiteralParser::formatElement)
-            .collect(Collectors.joining(",", "{", "}")));
+            .<Expression>map(SessionFunctions::createText)
+            .toList());
   }
 
   private List<String> listPathNames(boolean includesImplicit) {
@@ -146,11 +148,6 @@ final class SessionFunctions {
 
   private static DataType getAgeType(Expression argument) {
     return argument.type().equals(DataType.TIMESTAMP) ? DataType.TIMESTAMP : DataType.TIMESTAMPTZ;
-  }
-
-  private static String getTypeName(DataType type) {
-    return (type.kind() == DataType.Kind.DECIMAL ? DataType.NUMERIC : DataType.of(type.kind()))
-        .toString();
   }
 
   private static Constant createTimestamp(Instant time) {

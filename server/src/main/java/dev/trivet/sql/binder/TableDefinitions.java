@@ -100,7 +100,9 @@ public final class TableDefinitions {
       Statement.Placement placement) {
     List<ColumnLayout> columns = new ArrayList<>();
     for (DataType type : types) {
-      columns.add(new ColumnLayout(columnNames.get(columns.size()), type, false));
+      columns.add(
+          new ColumnLayout(
+              columnNames.get(columns.size()), TypeNames.checkStorable(type, 0), false));
     }
     return createDefinition(table, columns, placement);
   }

@@ -9,7 +9,6 @@ import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
-import dev.trivet.plan.Expressions;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
@@ -23,7 +22,6 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** Binds a function in a FROM clause. */
 final class TableFunctions {
@@ -56,12 +54,6 @@ final class TableFunctions {
       rows = bindSeries(expressions.bindAll(call.arguments()), call.position());
     } else if (call.name().equals("unnest") && argumentCount == 1) {
       rows = bindUnnest(call.arguments().getFirst());
-    } else if (ArrayFunctions.isSplit(call)) {
-      CatalogArrays catalog = new CatalogArrays(context, call.name() + " in FROM", call.position());
-      rows =
-          listValues(
-              List.of(
-                  catalog.formatArray(new ArrayFunctions(context, expressions).bindSplit(call))));
     } else {
       rows = listValues(List.of(expressions.bind(call)));
     }
@@ -92,25 +84,33 @@ final class TableFunctions {
   }
 
   private Relation bindUnnest(SqlExpression array) {
-    ArrayBinder arrays = new ArrayBinder(context, expressions);
-    if (!arrays.isCatalogColumn(array)) {
-      ArrayBinder.BoundArray bound = arrays.bindArray(array, ConstantFolder::evaluate);
-      DataType type = bound.elementType().withoutModifiers();
-      return listValues(bound.elements(), type.equals(DataType.UNKNOWN) ? DataType.TEXT : type);
-    }
-    CatalogArrays catalog = new CatalogArrays(context, "unnest", array.position());
-    Expression column = expressions.bind(array);
-    if (Expressions.findColumns(column).stream()
-        .anyMatch(source -> source.name().endsWith("acl"))) {
+    return switch (new ArrayBinder(context, expressions)
+        .bindOperand(array, DataType.UNKNOWN, ConstantFolder::evaluate)) {
+      case ArrayBinder.ListedArray listed ->
+          listValues(
+              listed.elements(), Signature.resolveUnknown(listed.elementType().withoutModifiers()));
+      case ArrayBinder.ComputedArray(Expression value) -> unnestComputed(value, array.position());
+    };
+  }
+
+  private Relation unnestComputed(Expression array, int position) {
+    CatalogArrays catalog = new CatalogArrays(context);
+    if (!catalog.isExpandable(array)) {
+      if (!array.type().isArray()) {
+        throw Signature.createUndefinedError("unnest", List.of(array.type()));
+      }
       throw SqlException.unsupported(
-          "unnest of an ACL (use information_schema.table_privileges)", array.position());
+          array instanceof Column column && column.name().endsWith("acl")
+              ? "unnest of an ACL (use information_schema.table_privileges)"
+              : "unnest of an array that is not a constant or ARRAY[...]",
+          position);
     }
     Relation elements =
         listValues(
-            IntStream.rangeClosed(1, CatalogArrays.MAX_ELEMENT_COUNT)
-                .mapToObj(
-                    index -> catalog.bindElement(column, Constant.ofLong(DataType.INTEGER, index)))
+            CatalogArrays.listPositions().stream()
+                .map(index -> catalog.bindElement(array, index))
                 .toList());
+    // No array of the catalog has a NULL element.
     Expression exists = Conditions.negate(Conditions.isNull(elements.columns().getFirst()));
     return Relation.of(new PlanNode.Filter(elements.plan(), exists));
   }
@@ -148,7 +148,7 @@ final class TableFunctions {
     return switch (bounds.kind()) {
       case DATE -> DataType.TIMESTAMPTZ;
       case TIMESTAMP, TIMESTAMPTZ -> bounds;
-      case BOOLEAN, TIME, INTERVAL, UUID, CHAR, VARCHAR, TEXT ->
+      case BOOLEAN, TIME, INTERVAL, UUID, CHAR, VARCHAR, TEXT, ARRAY ->
           throw Signature.createUndefinedError(
               "generate_series", arguments.stream().map(Expression::type).toList());
       default -> findNumberType(arguments);

@@ -77,8 +77,12 @@ public final class TypeNames {
 
   public static DataType resolve(TypeName type) {
     String name = type.name();
-    if (type.array() || UNSUPPORTED_TYPES.contains(name)) {
+    if (UNSUPPORTED_TYPES.contains(name) || (type.array() && name.startsWith("reg"))) {
       throw SqlException.unsupported("type " + name + (type.array() ? "[]" : ""), type.position());
+    }
+    if (type.array()) {
+      return DataType.arrayOf(
+          resolve(new TypeName(name, type.modifiers(), false, type.position())));
     }
     return switch (name) {
       case "numeric" -> resolveNumeric(type);
@@ -101,12 +105,23 @@ public final class TypeNames {
       throw SqlException.unsupported(
           "a column of type \"%s\"".formatted(type.name()), type.position());
     }
-    return resolve(type);
+    return checkStorable(resolve(type), type.position());
+  }
+
+  /** Returns {@code type}, or throws if no column of a table can have it. */
+  static DataType checkStorable(DataType type, int position) {
+    if (type.isArray()) {
+      throw SqlException.unsupported("a stored column of type " + type, position);
+    }
+    return type;
   }
 
   /** Binds an explicit cast of {@code operand} to {@code type}. */
   static Expression bindCast(Typing typing, Expression operand, TypeName type) {
     Expression value = typing.castExplicitly(operand, resolve(type));
+    if (type.array()) {
+      return value;
+    }
     return switch (type.name()) {
       case "char" -> {
         if (operand.type().isInteger()) {

@@ -1,6 +1,7 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.expression.ArrayResolver;
 import dev.trivet.expression.Casts;
 import dev.trivet.expression.ComparisonResolver;
 import dev.trivet.expression.ConstantFolder;
@@ -158,6 +159,17 @@ final class Typing {
     return markList(test, argument, elements);
   }
 
+  /** Resolves {@code operand operator ANY (array)}, or ALL, for an array of run time. */
+  Expression resolveQuantified(
+      String operator, boolean isAll, Expression operand, Expression array) {
+    Expression typed =
+        isUntyped(operand)
+            ? castImplicitly(operand, array.type().getElementType().withoutModifiers())
+            : operand;
+    return resolveInZone(
+        zone -> ArrayResolver.resolveQuantified(operator, isAll, typed, array, zone));
+  }
+
   private List<Expression> convertComparedValues(List<Expression> values, Expression argument) {
     return values.stream()
         .map(value -> objectIdentifiers.convertComparedValue(value, argument))
@@ -216,7 +228,7 @@ final class Typing {
 
   private Expression castWithModifiers(Expression argument, DataType type) {
     Expression result = resolveInZone(zone -> Casts.castExplicitly(argument, type, zone));
-    if (type.precision() == 0 || result instanceof Expression.Cast) {
+    if (!type.hasModifiers() || result instanceof Expression.Cast) {
       return result;
     }
     if (result instanceof Constant) {

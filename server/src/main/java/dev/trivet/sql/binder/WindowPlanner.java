@@ -25,7 +25,7 @@ final class WindowPlanner {
   private static final Set<String> PEER_FUNCTIONS =
       Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
   private static final Set<String> FRAME_ORDER_FUNCTIONS =
-      Set.of("first_value", "last_value", "nth_value", "string_agg");
+      Set.of("first_value", "last_value", "nth_value", "string_agg", "array_agg");
   private static final WindowCall.Frame WHOLE_PARTITION =
       new WindowCall.Frame(
           WindowCall.FrameUnit.ROWS,

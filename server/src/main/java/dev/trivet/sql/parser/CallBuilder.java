@@ -36,8 +36,7 @@ final class CallBuilder {
 
   /** The names under which the binder receives other syntax than a call. */
   private static final Set<String> SYNTAX_FUNCTIONS =
-      Set.of(
-          "array_subscript", "ilike", "is_not_distinct_from", "not", SqlExpression.FIELD_SELECTION);
+      Set.of("ilike", "is_not_distinct_from", "not", SqlExpression.FIELD_SELECTION);
 
   private static final Pattern OPERATOR_NAME = Pattern.compile("\\p{Punct}+");
 

@@ -81,6 +81,9 @@ final class UnsupportedSyntax {
     if (NEGATIVE_SCALE.matcher(getText(tokens, Math.max(0, index - 4))).matches()) {
       return Optional.of("a negative scale");
     }
+    if (getText(tokens, Math.max(0, index - 2)).startsWith("ARRAY [ [")) {
+      return Optional.of("a multidimensional array");
+    }
     if (getText(tokens, Math.max(0, index - 1)).matches("SET \\( \\w+ =.*")) {
       return Optional.of("a storage parameter list");
     }
