@@ -22,7 +22,24 @@ public final class ArrayEncoding {
   static final byte TERMINATOR = 0;
   static final byte ESCAPE = 1;
 
+  /** The padding of CHAR elements or a long delimiter can make a small array arbitrarily large. */
+  private static final int MAX_BYTES = 64 << 20;
+
   private ArrayEncoding() {}
+
+  /** Throws if the last row of {@code output}, which is an array or its text, is too long. */
+  public static void checkSize(BytesVectorBuilder output) {
+    checkSize(output.getLength(output.getRowCount() - 1));
+  }
+
+  /** Throws if {@code byteCount} is too large for any form of an array. */
+  public static void checkSize(int byteCount) {
+    if (byteCount > MAX_BYTES) {
+      throw new TrivetException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "an array or its text exceeds the limit of " + MAX_BYTES + " bytes");
+    }
+  }
 
   /** Returns whether the unsigned order of the values of {@code arrayType} is their SQL order. */
   public static boolean isByteOrdered(DataType arrayType) {

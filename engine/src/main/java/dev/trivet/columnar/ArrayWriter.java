@@ -38,6 +38,7 @@ public final class ArrayWriter {
   public void writeArray(ByteStringVector arrays, int row) {
     if (!arrays.isNull(row)) {
       output.extendLastRow(arrays.data(), arrays.getStart(row), arrays.getEnd(row));
+      ArrayEncoding.checkSize(output);
     }
   }
 
@@ -69,10 +70,12 @@ public final class ArrayWriter {
       buffer[index] = (byte) (value >> ((length - index) * Byte.SIZE));
     }
     output.extendLastRow(buffer, 0, 1 + length);
+    ArrayEncoding.checkSize(output);
   }
 
   private void writeByte(int value) {
     buffer[0] = (byte) value;
     output.extendLastRow(buffer, 0, 1);
+    ArrayEncoding.checkSize(output);
   }
 }

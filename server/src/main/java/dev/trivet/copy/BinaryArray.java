@@ -1,5 +1,6 @@
 package dev.trivet.copy;
 
+import dev.trivet.columnar.ArrayEncoding;
 import dev.trivet.columnar.ArrayReader;
 import dev.trivet.columnar.ArrayWriter;
 import dev.trivet.columnar.DataType;
@@ -42,6 +43,7 @@ public final class BinaryArray {
         output.setInt(nullFlagIndex, 1);
       }
       codec.writeField(element, 0, output);
+      ArrayEncoding.checkSize(output.writerIndex() - nullFlagIndex);
     }
   }
 

@@ -111,6 +111,20 @@ class ArrayClientTest extends SqlClientTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s::char(1000000)[]::text",
+        "%s::char(1000000)[]::bpchar[]",
+        "array_to_string(%s, repeat('x', 1000000))"
+      })
+  void limitsTheSizeOfAnArray(String expression) {
+    client.assertError(
+        "SELECT " + expression.formatted("string_to_array(repeat('a', 100000), NULL)"),
+        "54000",
+        "67108864 bytes");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       quoteCharacter = '`',

@@ -9,6 +9,7 @@ import static dev.trivet.expression.function.Overload.Trait.VARIADIC;
 import static dev.trivet.expression.function.Overload.Trait.ZONED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.columnar.ArrayEncoding;
 import dev.trivet.columnar.ArrayReader;
 import dev.trivet.columnar.ArrayWriter;
 import dev.trivet.columnar.ByteStringVector;
@@ -180,6 +181,7 @@ public final class ArrayFunctions {
       if (text != null) {
         strings.extendLastRow(delimiter, 0, delimiterLength);
         strings.extendLastRow(text, 0, text.length);
+        ArrayEncoding.checkSize(strings);
         delimiterLength = delimiter.length;
       }
     }

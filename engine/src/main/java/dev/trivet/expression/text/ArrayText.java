@@ -2,6 +2,7 @@ package dev.trivet.expression.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.trivet.columnar.ArrayEncoding;
 import dev.trivet.columnar.ArrayReader;
 import dev.trivet.columnar.ArrayWriter;
 import dev.trivet.columnar.BytesVector;
@@ -57,6 +58,7 @@ final class ArrayText {
       String item = value.isNull(0) ? NULL_TEXT : quoteElement(format.format(value, 0));
       byte[] bytes = (reader.hasNext() ? item + "," : item).getBytes(UTF_8);
       text.extendLastRow(bytes, 0, bytes.length);
+      ArrayEncoding.checkSize(text);
     }
     text.extendLastRow(new byte[] {'}'}, 0, 1);
     return new String(text.build().data(), 0, text.getStringBytes(), UTF_8);
