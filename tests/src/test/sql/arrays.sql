@@ -59,6 +59,8 @@ SELECT ARRAY[id]::text::int[]::date[] FROM baskets;
 --> ERROR 42846: cannot cast type integer[] to date[]
 SELECT ARRAY[1]::int;
 --> ERROR 42846: cannot cast type integer[] to integer
+SELECT ARRAY[1]::regclass;
+--> ERROR 42846: cannot cast type integer[] to regclass
 SELECT id::int[] FROM baskets;
 --> ERROR 42846: cannot cast type integer to integer[]
 SELECT id, concat(ARRAY[item], '!'), format('%s %L', ARRAY[id], ARRAY[item]), ARRAY[id] IS NULL, list::int[] IS NULL FROM baskets;

@@ -144,6 +144,7 @@ class ArrayClientTest extends SqlClientTestBase {
           SELECT ARRAY[1] @> ARRAY[1] | @>
           SELECT array_fill(1, ARRAY[1]) | array_fill
           SELECT '{}'::json[] | json[]
+          SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY 1) | array of fractions
           SELECT x FROM (VALUES (ARRAY[1])) v (a), unnest(a) x | unnest
           SELECT array_agg(DISTINCT x ORDER BY x NULLS FIRST) FROM (VALUES (1)) v (x) | NULLS FIRST
           """)

@@ -9,6 +9,7 @@ import static dev.trivet.columnar.DataType.TEXT;
 
 import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.DataType.Kind;
+import dev.trivet.expression.value.Errors;
 import dev.trivet.plan.AggregateCall;
 import dev.trivet.plan.ColumnAllocator;
 import java.util.List;
@@ -172,6 +173,9 @@ public final class AggregateFunctions {
       boolean areStrings =
           Signature.resolveUnknown(first).isString() && Signature.resolveUnknown(second).isString();
       return areStrings ? new Signature(function, List.of(TEXT, TEXT), TEXT) : null;
+    }
+    if (first.isArray() && function.startsWith("percentile_")) {
+      throw Errors.createUnsupported(function + " with an array of fractions");
     }
     if (!isCastableToDouble(first)) {
       return null;

@@ -1,8 +1,10 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
+import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.TypeName;
 import dev.trivet.sql.parser.SqlParser;
 import java.util.ArrayList;
@@ -115,6 +117,12 @@ final class CatalogFunctions {
   Optional<Expression> bindCast(Expression operand, TypeName type) {
     if (!type.name().startsWith("reg") || type.array()) {
       return Optional.empty();
+    }
+    if (operand.type().isArray()) {
+      throw new SqlException(
+          SqlState.CANNOT_COERCE,
+          "cannot cast type %s to %s".formatted(operand.type(), type.name()),
+          type.position());
     }
     return operand.type().isInteger()
         ? bindCall(type.name() + "out", List.of(operand))
