@@ -44,8 +44,9 @@ go through the elements, and the sort prefix is constant.
 - The skew rewrite turned `array_agg` over a whole partition into an unordered aggregate. It had excluded `string_agg` by name. `arrays.sql` found that
   under forced partition splitting, and both now use `AggregateFunctions.isConcatenation`.
 - `format_type` was NULL for a view's array column, because `pg_type` had no array types.
-- A cast of 100,000 elements to `char(1000000)[]` and then `bpchar[]` ran for ten minutes, until it was canceled. The probable cause is that
-  `BytesVectorBuilder` stops doubling above 1 GiB, and then copies its buffer for each append. Arrays now have a limit of 64 MiB.
+- A cast of `char(1000000)[]` to `bpchar[]` never ended. The padded elements exceeded the evaluator's buffer, so `BatchSlicer` repeated the batch with
+  fewer rows, but all of them belonged to one row. The first guess, that a growing buffer was copied, was wrong; a thread dump showed the loop.
+  Elements are now evaluated without that limit, and an array has its own limit of 64 MiB.
 
 ## What remains
 

@@ -12,6 +12,7 @@ import dev.trivet.columnar.VectorBuilder;
 import dev.trivet.expression.datetime.TimeZones;
 import dev.trivet.expression.function.Arguments;
 import dev.trivet.expression.function.Implementation;
+import dev.trivet.expression.kernel.BufferLimits;
 import dev.trivet.expression.kernel.CompiledExpression;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.plan.Column;
@@ -97,7 +98,8 @@ final class ElementCalls {
           ArrayWriter writer = ArrayWriter.startRow(output);
           for (ArrayReader reader = row.readArray(0); reader.hasNext(); ) {
             int count = readBatch(reader, 0, elements);
-            Vector results = cast.evaluate(new Batch(count, elements.build()));
+            Vector results =
+                BufferLimits.evaluateElements(cast, new Batch(count, elements.build()));
             for (int index = 0; index < count; index++) {
               writer.writeElement(results, index);
             }
@@ -128,7 +130,9 @@ final class ElementCalls {
           operands.appendRow(operand, row.getRow());
         }
         LongVector results =
-            (LongVector) test.evaluate(new Batch(count, operands.build(), elements.build()));
+            (LongVector)
+                BufferLimits.evaluateElements(
+                    test, new Batch(count, operands.build(), elements.build()));
         for (int index = 0; index < count; index++) {
           if (results.isNull(index)) {
             hasNull = true;

@@ -124,6 +124,14 @@ class ArrayClientTest extends SqlClientTestBase {
         "67108864 bytes");
   }
 
+  @Test
+  void evaluatesElementsThatExceedTheBuffersOfABatch() {
+    client.assertRows(
+        "SELECT cardinality(a::bpchar[]), 'b' LIKE ANY (a), 'a'::text = ALL (a) FROM (SELECT string_to_array(repeat('a', n), NULL)::char(100000)[] a FROM generate_series(70, 71) n) x ORDER BY 1",
+        "70|f|t",
+        "71|f|t");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

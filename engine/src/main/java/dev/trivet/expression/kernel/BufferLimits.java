@@ -1,7 +1,9 @@
 package dev.trivet.expression.kernel;
 
+import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.SqlState;
 import dev.trivet.columnar.TrivetException;
+import dev.trivet.columnar.Vector;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.ExpressionSize;
 import java.util.List;
@@ -40,6 +42,15 @@ public record BufferLimits(int rowCount, int stringBytes) {
     return new BufferLimits(
         (int) Math.max(MIN_ROW_COUNT, VALUE_BYTES / rowBytes),
         (int) (STRING_BYTES / Math.max(2, size.getStringBufferCount())));
+  }
+
+  /**
+   * Evaluates the elements of one row. No {@link OverflowException} is thrown, because the {@link
+   * BatchSlicer} could not divide them.
+   */
+  public static Vector evaluateElements(CompiledExpression expression, Batch elements) {
+    return ScopedValue.where(CURRENT, new BufferLimits(getCurrent().rowCount, Integer.MAX_VALUE))
+        .call(() -> expression.evaluate(elements));
   }
 
   static BufferLimits getCurrent() {
