@@ -25,7 +25,7 @@ public final class ArrayResolver {
 
   /** Returns false for PostgreSQL's functions named {@code array_...} that do not exist here. */
   public static boolean isSupported(String name, int argumentCount) {
-    return name.equals("array_append") || name.equals("array_prepend")
+    return (name.equals("array_append") || name.equals("array_prepend"))
         ? argumentCount == 2
         : FunctionRegistry.getOverloads(name).stream()
             .anyMatch(overload -> overload.acceptsCount(argumentCount));

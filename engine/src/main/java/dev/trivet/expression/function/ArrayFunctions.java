@@ -157,9 +157,10 @@ public final class ArrayFunctions {
 
   /** Returns whether the second argument is not distinct from the only row of {@code element}. */
   private static boolean matchesElement(Arguments row, Vector element) {
-    return row.isNull(1) || element.isNull(0)
-        ? row.isNull(1) && element.isNull(0)
-        : Keys.compare(row.getType(1), element, 0, row.getVector(1), row.getRow()) == 0;
+    if (row.isNull(1) || element.isNull(0)) {
+      return row.isNull(1) && element.isNull(0);
+    }
+    return Keys.compare(row.getType(1), element, 0, row.getVector(1), row.getRow()) == 0;
   }
 
   /** Omits NULL elements, unless a third argument before the time zone gives their text. */

@@ -118,7 +118,7 @@ final class ArrayText {
   private void parseUnquoted(ArrayWriter writer) {
     int firstOffset = offset;
     int strippedLength = 0;
-    for (byte next; !isDelimiter(next = peekByte()); ) {
+    for (byte next = peekByte(); !isDelimiter(next); next = peekByte()) {
       copyByte();
       strippedLength = isWhitespace(next) ? strippedLength : elementText.getStringBytes();
     }
