@@ -69,6 +69,15 @@ SELECT word COLLATE "C" ILIKE 'éclair%', word NOT ILIKE 'éclair%' COLLATE "C",
 SELECT upper FROM (SELECT upper('é' COLLATE "C")) t;
 --> é
 
+-- Only a string has a collation, so a number or a Boolean passes none on.
+SELECT upper(left(word, strpos(word COLLATE "C", 'o'))), upper(word || length(word COLLATE "C")), upper(word || (word COLLATE "C" < 'a')),
+  upper(left(word, ('7' COLLATE "C")::integer)), upper(word || (word COLLATE "C" ILIKE ANY (ARRAY['é%']))),
+  upper(word || (substring(word COLLATE "C" FROM '\w+') IS NULL)) FROM words WHERE id = 1;
+--> JALAPEÑO|JALAPEÑO8|JALAPEÑOTRUE|JALAPEÑ|JALAPEÑOFALSE|JALAPEÑOFALSE
+SELECT upper('é' || count(word COLLATE "C")), upper(max(word COLLATE "C")), upper(greatest(min(word) COLLATE "C", 'A')::varchar(7)),
+  upper(coalesce(min(word) COLLATE "C", '')::name) FROM words WHERE id = 1;
+--> É1|JALAPEñO|JALAPEñ|JALAPEñO
+
 -- Identifiers fold only their ASCII letters.
 CREATE TABLE CAFÉS (Éa integer);
 SELECT "Éa" FROM "cafÉs";

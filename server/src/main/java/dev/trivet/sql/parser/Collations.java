@@ -3,8 +3,12 @@ package dev.trivet.sql.parser;
 import static dev.trivet.sql.parser.Tokens.getName;
 import static dev.trivet.sql.parser.Tokens.getPosition;
 
+import dev.trivet.columnar.DataType;
 import dev.trivet.expression.function.FunctionRegistry;
+import dev.trivet.expression.function.Overload;
 import dev.trivet.expression.value.CharacterType;
+import dev.trivet.plan.Expression;
+import dev.trivet.plan.Expression.Constant;
 import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.CaseWhen;
@@ -24,6 +28,7 @@ import java.util.stream.Stream;
  */
 final class Collations {
   private static final Set<String> MATCH_OPERATORS = Set.of("~~*", "!~~*", "!~", "!~*");
+  private static final Set<String> STRING_TYPES = Set.of("text", "varchar", "bpchar", "name");
 
   /** The expressions that have a COLLATE clause, or have inherited an ASCII collation. */
   private final IdentityHashMap<SqlExpression, CharacterType> types = new IdentityHashMap<>();
@@ -44,7 +49,7 @@ final class Collations {
     return value;
   }
 
-  /** Returns {@code expression} under the collation of its operands, which its value inherits. */
+  /** Returns {@code expression} under the collation of its operands, which a string inherits. */
   SqlExpression inheritCollation(SqlExpression expression) {
     if (types.isEmpty()
         || types.containsKey(expression)
@@ -66,8 +71,37 @@ final class Collations {
           case FunctionCall call -> call.withName(getAsciiVariant(call.name()));
           default -> expression;
         };
-    types.put(variant, CharacterType.ASCII);
+    if (mayBeString(expression)) {
+      types.put(variant, CharacterType.ASCII);
+    }
     return variant;
+  }
+
+  /** Only a string has a collation to pass on. {@code expression} has a string operand. */
+  private static boolean mayBeString(SqlExpression expression) {
+    return switch (expression) {
+      case Operation operation -> operation.operator().equals("||");
+      case Quantified _ -> false;
+      case TypeCast cast -> STRING_TYPES.contains(cast.type().name());
+      case FunctionCall call -> mayReturnString(call.name());
+      default -> true;
+    };
+  }
+
+  /** Aggregates, window functions and conditional forms have no overloads in the registry. */
+  private static boolean mayReturnString(String function) {
+    List<Overload> overloads = FunctionRegistry.getOverloads(function);
+    return overloads.isEmpty()
+        ? !function.equals("count")
+        : overloads.stream()
+            .map(Collations::getResultType)
+            .anyMatch(type -> type.isString() || type.equals(DataType.UNKNOWN));
+  }
+
+  private static DataType getResultType(Overload overload) {
+    List<Expression> arguments =
+        overload.parameters().stream().<Expression>map(Constant::ofNull).toList();
+    return overload.resultType().apply(arguments);
   }
 
   private static String getAsciiVariant(String function) {
