@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.copy.CopyIn;
 
 /** Only expiry and an operator's command release retained data, whatever space is lacking. */
@@ -231,6 +233,31 @@ class RetainedSpaceTest extends ModelFixture {
       executeSql("INSERT INTO source SELECT * FROM source");
     }
     assertSmallTableIsRestored();
+  }
+
+  /** Bug 4402. Each statement leaves another copy of the rows until the transaction ends. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE scratch SET id = id + 1",
+        "MERGE INTO scratch USING (SELECT 1) s ON true WHEN MATCHED THEN UPDATE SET id = id + 1",
+        "ALTER TABLE scratch ALTER id TYPE int USING id + 1"
+      })
+  void changesOfATemporaryTableLeaveSpaceForLoads(String change) throws SQLException {
+    startCluster(InProcessOptions.ofWorkers(2));
+    executeSql(CREATE_TABLE.formatted("source", 20_000));
+    limitFreeSpace(0.9);
+    executeSql("CREATE TEMPORARY TABLE scratch AS SELECT * FROM source");
+    executeSql("BEGIN");
+
+    SqlClient.assertFailure(
+        () -> {
+          for (int index = 0; index < 10; index++) {
+            executeSql(change);
+          }
+        },
+        "53100",
+        "temporary tables of");
   }
 
   /** The rows would fill the disks before the end of the COPY. */

@@ -197,6 +197,10 @@ public final class Load {
     return definition;
   }
 
+  public boolean isDeletion() {
+    return getRecord().deletion();
+  }
+
   LoadRecord getRecord() {
     return record;
   }

@@ -62,7 +62,7 @@ record AlterTableHandler(Statement.AlterTable alter, long stagedBytes) implement
       LoadCommands.reserveStagedBytes(context, work.layout());
       boolean _ =
           RowChangeCommands.writeLoad(
-              context.getSession(),
+              context,
               transaction.beginLoadWithLabels(old.table().id(), old.table().name(), work.layout()),
               new RowChangeCommands(context, record).createRun(old, query));
     }

@@ -33,8 +33,7 @@ record MergeCommands(
     LoadCommands.reserveStagedBytes(context, table.layout());
     Load actionLoad = change.beginActionLoad();
     long rowCount = 0;
-    if (RowChangeCommands.writeLoad(
-        context.getSession(), actionLoad, changes.createRun(target, query))) {
+    if (RowChangeCommands.writeLoad(context, actionLoad, changes.createRun(target, query))) {
       RowChange.InternalTable actions = change.takeUpdatedRows(context.getSnapshot().getState());
       StatementContext internal = context.withState(actions.state());
       rowCount = actions.table().getRowCount();
@@ -74,9 +73,7 @@ record MergeCommands(
       StatementContext internal, RowChange change, Load load, BoundQuery query) {
     boolean hasRows =
         RowChangeCommands.writeLoad(
-            internal.getSession(),
-            load,
-            open -> QueryCommands.runInternalQuery(internal, query, open));
+            internal, load, open -> QueryCommands.runInternalQuery(internal, query, open));
     if (!hasRows) {
       change.discardLoad(load);
     }

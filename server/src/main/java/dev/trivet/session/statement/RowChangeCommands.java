@@ -1,5 +1,6 @@
 package dev.trivet.session.statement;
 
+import dev.trivet.catalog.CatalogState;
 import dev.trivet.catalog.Precondition;
 import dev.trivet.catalog.Table;
 import dev.trivet.columnar.Batch;
@@ -11,7 +12,6 @@ import dev.trivet.coordinator.transaction.Transaction;
 import dev.trivet.io.cpu.TimeSlice;
 import dev.trivet.node.QueryMessages.LoadedRows;
 import dev.trivet.session.OpenLoad;
-import dev.trivet.session.SessionState;
 import dev.trivet.session.StatementContext;
 import dev.trivet.session.monitoring.QueryRecord;
 import dev.trivet.sql.ast.Statement;
@@ -55,7 +55,7 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
   /** The query runs once, because a second run could choose other rows. */
   long updateRows(RowChange change, Target target, BoundQuery query) {
     LoadCommands.reserveStagedBytes(context, target.table.layout());
-    if (!writeLoad(context.getSession(), change.beginUpdateLoad(), createRun(target, query))) {
+    if (!writeLoad(context, change.beginUpdateLoad(), createRun(target, query))) {
       change.discardLoads();
       return 0;
     }
@@ -66,7 +66,7 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
   }
 
   long deleteRows(RowChange change, Function<ResultLoad, QueryResult> run) {
-    if (!writeLoad(context.getSession(), change.getDeletionLoad(), run)) {
+    if (!writeLoad(context, change.getDeletionLoad(), run)) {
       change.discardLoads();
       return 0;
     }
@@ -78,8 +78,17 @@ record RowChangeCommands(StatementContext context, QueryRecord record) {
   }
 
   /** Returns false, and leaves {@code load} unfinished, if the query has no rows. */
-  static boolean writeLoad(SessionState session, Load load, Function<ResultLoad, QueryResult> run) {
-    try (OpenLoad open = new OpenLoad(session, "", load, /* isTemporaryTable= */ false);
+  static boolean writeLoad(
+      StatementContext context, Load load, Function<ResultLoad, QueryResult> run) {
+    CatalogState state = context.getSnapshot().getState();
+    // A deletion must succeed at the limit, since it leads to free space.
+    boolean isLimited =
+        !load.isDeletion()
+            && state
+                .findRelation(load.getTarget().tableId())
+                .filter(state.database()::isTemporary)
+                .isPresent();
+    try (OpenLoad open = new OpenLoad(context.getSession(), "", load, isLimited);
         QueryResult result = run.apply(open)) {
       LoadedRows sent = open.getWorkerRows();
       long rowCount = sent == null ? 0 : sent.summary().getRowCount();

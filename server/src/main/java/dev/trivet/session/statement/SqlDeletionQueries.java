@@ -58,7 +58,7 @@ record SqlDeletionQueries(SessionState session) implements DeletionQueries {
     StatementContext context = StatementContext.createInternal(session, state);
     BoundQuery words = context.createBinder().bindAddressTranslation(deletions, oldRows, newRows);
     RowChangeCommands.writeLoad(
-        session,
+        context,
         target,
         load ->
             QueryCommands.runRequest(
