@@ -236,7 +236,7 @@ unchanged. It reads 64 KiB in a simulated second, against a threshold of 8 KiB f
 
 ## Tests of early release
 
-[Early release was deleted](retained-space.md). The model that did so wrote this list, and no other has checked it yet.
+[Early release was deleted](retained-space.md). The model that did so wrote this list, and another [reviewed it](#review-of-the-tests-of-early-release-and-of-the-load-path).
 `EarlyReleaseTest` is now `RetainedSpaceTest`, and `ReleasePlanTest` is `HistoryReleaserTest`.
 
 | Test | It required | Replacement |
@@ -253,3 +253,20 @@ unchanged. It reads 64 KiB in a simulated second, against a threshold of 8 KiB f
 | `RewriteSpaceTest.splitWaitsForRetainedRows…`, `resizeReportsWhyASplitWaits` | A split that fits waits. | The split does not fit, and the first test ends the wait with the procedure. |
 | `RewriteSpaceTest.delayedRewriteFreesDeletedRows` | Bug 3241 shows. | `rewriteDoesNotWaitForTheRetention` |
 | `ModelCheckerTest.rowsMayExpireOnly…` | The fault checker excuses an expiry beside a full disk. | Stricter: it excuses none. |
+
+## Review of the tests of early release and of the load path
+
+A model that wrote none of these changes read the diffs of their tests. The verdicts are model-labelled, from reading, without planted faults.
+
+| Commit | Tests | Verdict |
+|---|---|---|
+| d4acfc79 | The cases of bugs 3660 and 3661, `ModelCheckerTest`, `rewriteDoesNotWaitForTheRetention` | Stricter: expected failures and an excuse became requirements. |
+| d4acfc79 | `stalledRound…`, `queryThatSpills…`, `twoDaysOfLoads…`, `commitTimes…`, `LargeSnapshotTest`, `AuditDurabilityTest`, `MoveSpaceTest` | As strict: the same assertions. |
+| d4acfc79 | `TemporarySpaceTest` | Stricter: half stays free in all cases, within a narrower range. The largest disk has 1 GB in place of 10 GB, and the new rule has no threshold between them. |
+| d4acfc79 | `loadsReleaseTheOldestTables…`, the limits of `ReleasePlanTest`, the load input and `TemporaryUsageTest` | Rightly removed: they required early release. The replacements require the opposite, and read the retained rows. |
+| d4acfc79 | `RewriteSpaceTest`, and the merges of `ReleasePlanTest` | As strict for the promise, and they now read the retained rows. Splits may take space that they had to leave before. |
+| d4acfc79 | `absentWorkerDoesNotLowerTheSectionLimit` | **Weaker.** `RetentionLimit` still has the rule, and no test has a worker down. A fault would now refuse a `DROP TABLE`, and release nothing. |
+| d4acfc79 | `planIsRejectedAfterItsTableWasRestored` | Rightly removed, but the procedure does name tables, and no test races it with `UNDROP`. That [held on real processes](independent-checks-storage.md). |
+| 2a31c426 | `FollowerFixture`, `TermChangeTest`, `ExportTest`, `FakeS3Server` | As strict or stricter. None was removed. |
+| 0f78e73d, f3c88005 | `FrozenWorkerTest`, `CompactorTest`, `PartLoaderTest` | As strict: only signatures changed. 6b06e605, 32033f2d and 1c660340 only add tests. |
+| 64c97ed3 | `sectionsWithOneRowGroupSpreadOverAllParts` | As strict for the new rule: `partsFollowTheOrderOfTheLoads` compares the rows of each part. |
