@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. Its figures are those of its
 time. The [docs](../README.md#documentation) describe the current product. [bugs/](bugs) has one entry for each bug, by number, and the
-open ones are in the [known issues](../README.md#known-issues).
+open ones are in the [known issues](../docs/known-issues.md).
 
 ## Whole-system measurements
 
@@ -18,6 +18,8 @@ open ones are in the [known issues](../README.md#known-issues).
 - [A model on one machine that shows the waiting](pinned-profiles.md)
 - [Testing spills against the whole memory limit](spill-benchmark.md)
 - [Keeping an old cluster as fast as a new one](aging.md)
+- [Generating and verifying Siltmark without DuckDB](generator-and-oracle.md)
+- [Naming every wait](named-waits.md)
 
 ## Planning
 
@@ -39,6 +41,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [Skew that a join or a rewrite hides](inherited-skew.md)
 - [Hot keys of any type](hot-keys.md)
 - [Storing and spilling on the idler disks](disk-weighted-partitions.md)
+- [Rewrite rules and shared subplans](rewrite-rules.md)
 
 ## Joins
 
@@ -102,6 +105,8 @@ open ones are in the [known issues](../README.md#known-issues).
 - [What a seal trusts, and the memory that it takes](sealing.md)
 - [Deleting and updating rows](row-changes.md)
 - [Checksums of temporary files](temporary-file-checksums.md)
+- [The CPU time and the space of a bulk load](load-cpu.md)
+- [Never releasing retained data early](retained-space.md)
 
 ## Memory and scheduling
 
@@ -143,6 +148,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [A label that stays set must not discard the next load](load-labels.md)
 - [Revoked access must hold](revoked-access.md)
 - [The query history](query-history.md)
+- [Enforced keys and checks](enforced-keys.md)
 
 ## SQL
 
@@ -157,6 +163,7 @@ open ones are in the [known issues](../README.md#known-issues).
 - [Reusing results while sales arrive](result-reuse.md)
 - [Recursive queries and samples](recursion-and-samples.md)
 - [Materialized views](materialized-views.md)
+- [Letter case and character classes](letter-case.md)
 
 ## Clients and files
 
