@@ -78,6 +78,8 @@ open ones are in the [known issues](../docs/known-issues.md).
 - [Precompiled expression kernels](expression-evaluator.md)
 - [The Vector API: measured, not adopted](vector-api.md)
 - [A profile by operator, on virtual threads](operator-profile.md)
+- [Joins in slices of the stored order](slices.md)
+- [Moving work to whoever is free](splits.md)
 
 ## Exchanges and the network
 
@@ -164,6 +166,7 @@ open ones are in the [known issues](../docs/known-issues.md).
 - [Recursive queries and samples](recursion-and-samples.md)
 - [Materialized views](materialized-views.md)
 - [Letter case and character classes](letter-case.md)
+- [A recursive type, and arrays](type-system.md)
 
 ## Clients and files
 
@@ -184,3 +187,5 @@ open ones are in the [known issues](../docs/known-issues.md).
 - [Are the replaced tests as strict?](replaced-tests.md)
 - [Promises that became weaker](weakened-promises.md)
 - [The bugs that a3b67e70 fixed or named](unreleased-work.md)
+- [Independent checks of keys, rewrite rules, letter case and printing](independent-checks-sql.md)
+- [Independent checks of loads, splits and retained data](independent-checks-storage.md)

@@ -53,7 +53,7 @@ These are single runs of Siltmark on three cores of a shared machine, with real 
 | Links of 5 MB/s | 3 workers with two lanes, 1 | q01, q02, q12: `link` 60, 72 and 72, where the network's limit was 78, 85 and 88% of the time. `credits` had 20, 10 and 6. |
 | `worker-7` stopped for 0.3 of each 0.35 s | 20 workers, 1 | q12: that worker was first, with 46% of the attributed waits. Without a planted cause, the first had 34%, since 20 workers shared three cores. |
 
-No run had more than 20 workers or more than one machine.
+None of these had more than 20 workers. [A run on 60 machines](where-the-time-goes.md#large-workers-on-60-machines) has 240.
 
 ## Cost
 
@@ -73,7 +73,7 @@ only under `EXPLAIN ANALYZE` would save a part of it, but a worker does not know
 
 ## Plain sockets
 
-`trivet benchmark all-to-all` has run only on loopback. Four processes on three cores sent 2.6 to 2.9 GB/s each, with 64 KiB blocks and 0.27 CPU seconds for each GB.
+`trivet benchmark all-to-all` first ran on loopback. Four processes on three cores sent 2.6 to 2.9 GB/s each, with 64 KiB blocks and 0.27 CPU seconds for each GB.
 At 20 MB/s each, three processes needed 2.7 to 3.0 CPU seconds for each GB, probably for their wake-ups and compilation. So compare CPU time with an exchange's at the same rate.
 
 ## What is not counted

@@ -169,7 +169,8 @@ Two facts carry everything.
 
 ## With 240 workers
 
-This section is arithmetic, and was not measured.
+This section is arithmetic. [One run on 240 workers](where-the-time-goes.md#the-two-prototypes) gave exact answers, 0.6 of the bytes and about
+the same CPU time, but waited for the slowest machine as before.
 
 | For each slice and worker | Messages sent |
 |---|---|

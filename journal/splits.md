@@ -43,7 +43,7 @@ differences between main and the queues.
 | Seconds (GB sent) | q02 | q05 | q07 | q12 | All |
 |---|---|---|---|---|---|
 | Main | 26 (126) | 14.5 (81) | 22 (132) | 17 (133) | 81 |
-| The whole prototype | 35.2 (239) | 14.9 (100) | 37.4 (196) | 22.5 (138) | 110, with 24% more CPU time |
+| The whole prototype | 35.2 (239) | 14.9 (100) | 37.4 (196) | 22.5 (138) | 110, with 34% more CPU time |
 | Queues and priority alone | 22.7 | 13.0 | 29.1 | 24.6 | 89 |
 
 **Five workers** of one core, whose speeds change between 50 and 100% every 3 s, at scale factor 16, cached. Other work loaded the machine heavily, and equal runs

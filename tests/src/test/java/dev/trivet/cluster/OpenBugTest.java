@@ -9,7 +9,7 @@ import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures of the README's known issues that need a cluster. */
+/** Expected failures of the known issues that need a cluster. */
 class OpenBugTest extends LoadFixture {
   @Test
   void progressOfAnUpdateIsUnknownWhileItSeals() throws SQLException {

@@ -18,7 +18,7 @@ public final class ExpectedFailure {
     Throwable failure = catchThrowable(promiseCheck);
     if (failure == null) {
       throw new AssertionError(
-          "bug %d no longer shows: make this an ordinary test and remove the README's known issue"
+          "bug %d no longer shows: make this an ordinary test and remove it from docs/known-issues.md"
               .formatted(bugId));
     }
     if (!Pattern.compile(symptomPattern, Pattern.DOTALL).matcher(failure.toString()).find()) {
