@@ -124,6 +124,29 @@ class ArrayClientTest extends SqlClientTestBase {
         "67108864 bytes");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT x FROM %s, unnest(poll_options) x",
+        "SELECT unnest(poll_options) x FROM %s",
+        "SELECT generate_subscripts(poll_options, 1) x FROM %s"
+      })
+  void expandsAllElementsOfACatalogArrayOrFails(String query) {
+    String source =
+        "(SELECT string_to_array(repeat('a', length(nspname) + %d), NULL) AS poll_options FROM pg_namespace WHERE nspname = 'public') s";
+    String countQuery = "SELECT count(x) FROM (" + query.formatted(source) + ") elements";
+    client.assertRows(countQuery.formatted(32 - "public".length()), "32");
+    client.assertError(countQuery.formatted(33 - "public".length()), "54000", "32 elements");
+  }
+
+  @Test
+  void expandsTheNullElementsOfACatalogArray() {
+    client.assertRows(
+        "SELECT x IS NULL, n FROM (SELECT ARRAY[NULL, nspname] AS poll_options FROM pg_namespace WHERE nspname = 'public') s, unnest(poll_options) WITH ORDINALITY e (x, n) ORDER BY n",
+        "t|1",
+        "f|2");
+  }
+
   @Test
   void evaluatesElementsThatExceedTheBuffersOfABatch() {
     client.assertRows(

@@ -1,6 +1,9 @@
 package dev.trivet.sql.binder;
 
 import dev.trivet.columnar.DataType;
+import dev.trivet.columnar.SqlState;
+import dev.trivet.columnar.TrivetException;
+import dev.trivet.expression.ErrorCalls;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expression.Constant;
@@ -73,6 +76,24 @@ record CatalogArrays(BindContext context) {
 
   Expression bindLength(Expression array) {
     return context.getTyping().resolveCall("cardinality", convertVector(array));
+  }
+
+  /**
+   * Returns whether {@code position} is at most {@code length}. The predicate raises an error if
+   * {@code length} exceeds {@link #MAX_ELEMENT_COUNT}, because elements would be missing.
+   */
+  Expression bindPositionFilter(Expression position, Expression length) {
+    Typing typing = context.getTyping();
+    TrivetException error =
+        new TrivetException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a set-returning function cannot expand an array column of more than %d elements"
+                .formatted(MAX_ELEMENT_COUNT));
+    return new Expression.Case(
+        List.of(
+            typing.resolveCall(">", length, Constant.ofLong(DataType.INTEGER, MAX_ELEMENT_COUNT))),
+        List.of(ErrorCalls.createFailingPredicate(error)),
+        typing.resolveCall("<=", position, length));
   }
 
   /** Returns the element at {@code position}, which starts at one for a vector too. */

@@ -53,8 +53,8 @@ final class CatalogSetCalls {
     builder.addJoin(
         JoinType.INNER, new PlanNode.Values(List.of(position), positions), Constant.TRUE);
     List<Expression> lengths = arrays.values().stream().map(catalog::bindLength).toList();
-    Typing typing = context.getTyping();
-    builder.addFilter(typing.resolveCall("<=", position, typing.resolveCall("greatest", lengths)));
+    Expression maxLength = context.getTyping().resolveCall("greatest", lengths);
+    builder.addFilter(catalog.bindPositionFilter(position, maxLength));
     arrays.forEach(
         (call, array) ->
             context

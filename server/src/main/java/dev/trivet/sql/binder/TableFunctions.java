@@ -14,7 +14,6 @@ import dev.trivet.sql.SqlException;
 import dev.trivet.sql.ast.FromItem;
 import dev.trivet.sql.ast.SqlExpression;
 import dev.trivet.sql.ast.SqlExpression.FunctionCall;
-import dev.trivet.sql.planner.Conditions;
 import dev.trivet.sql.planner.IndexSeries;
 import dev.trivet.sql.planner.PlanBuilder;
 import dev.trivet.sql.planner.Plans;
@@ -110,8 +109,8 @@ final class TableFunctions {
             CatalogArrays.listPositions().stream()
                 .map(index -> catalog.bindElement(array, index))
                 .toList());
-    // No array of the catalog has a NULL element.
-    Expression exists = Conditions.negate(Conditions.isNull(elements.columns().getFirst()));
+    Expression exists =
+        catalog.bindPositionFilter(elements.columns().getLast(), catalog.bindLength(array));
     return Relation.of(new PlanNode.Filter(elements.plan(), exists));
   }
 
