@@ -13,7 +13,8 @@ import org.postgresql.jdbc.PgArray;
 /** pgjdbc always sends a time zone at login, which overrides the default of the role. */
 public final class RoleTimeZone {
   private static final String SETTINGS_QUERY =
-      "SELECT rolconfig FROM pg_catalog.pg_roles WHERE rolname = session_user AND rolconfig <> ''";
+      "SELECT rolconfig FROM pg_catalog.pg_roles WHERE rolname = session_user"
+          + " AND rolconfig IS NOT NULL";
 
   private RoleTimeZone() {}
 
