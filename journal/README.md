@@ -189,3 +189,4 @@ open ones are in the [known issues](../docs/known-issues.md).
 - [The bugs that a3b67e70 fixed or named](unreleased-work.md)
 - [Independent checks of keys, rewrite rules, letter case and printing](independent-checks-sql.md)
 - [Independent checks of loads, splits and retained data](independent-checks-storage.md)
+- [Independent checks of arrays](independent-checks-arrays.md)

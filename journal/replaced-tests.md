@@ -265,7 +265,7 @@ A model that wrote none of these changes read the diffs of their tests. The verd
 | d4acfc79 | `TemporarySpaceTest` | Stricter: half stays free in all cases, within a narrower range. The largest disk has 1 GB in place of 10 GB, and the new rule has no threshold between them. |
 | d4acfc79 | `loadsReleaseTheOldestTables…`, the limits of `ReleasePlanTest`, the load input and `TemporaryUsageTest` | Rightly removed: they required early release. The replacements require the opposite, and read the retained rows. |
 | d4acfc79 | `RewriteSpaceTest`, and the merges of `ReleasePlanTest` | As strict for the promise, and they now read the retained rows. Splits may take space that they had to leave before. |
-| d4acfc79 | `absentWorkerDoesNotLowerTheSectionLimit` | **Weaker.** `RetentionLimit` still has the rule, and no test has a worker down. A fault would now refuse a `DROP TABLE`, and release nothing. |
+| d4acfc79 | `absentWorkerDoesNotLowerTheSectionLimit` | It had no replacement, although `RetentionLimit` still has the rule. `RetentionLimitTest` now has the case; it was added after this review. |
 | d4acfc79 | `planIsRejectedAfterItsTableWasRestored` | Rightly removed, but the procedure does name tables, and no test races it with `UNDROP`. That [held on real processes](independent-checks-storage.md). |
 | 2a31c426 | `FollowerFixture`, `TermChangeTest`, `ExportTest`, `FakeS3Server` | As strict or stricter. None was removed. |
 | 0f78e73d, f3c88005 | `FrozenWorkerTest`, `CompactorTest`, `PartLoaderTest` | As strict: only signatures changed. 6b06e605, 32033f2d and 1c660340 only add tests. |

@@ -8,6 +8,6 @@
 
 **Fix.** `ReleasePlan` sums the last known memory of every member. If the leader has never seen one, the limit does not apply.
 
-**Test.** `ReleasePlanTest.absentWorkerDoesNotLowerTheSectionLimit`.
+**Test.** `RetentionLimitTest.absentWorkerDoesNotLowerTheSectionLimit`.
 
 **Cost.** While a member has been down since before the leader started, only the limits on loads and space bound the retained sections.

@@ -56,7 +56,7 @@ final class RetentionLimit {
   }
 
   /** A member that this coordinator has not seen counts with the mean memory of the others. */
-  private static long computeMaxSectionCount(Placement placement, List<WorkerStatus> workers) {
+  static long computeMaxSectionCount(Placement placement, List<WorkerStatus> workers) {
     double meanMemoryBytes =
         workers.stream()
             .filter(worker -> placement.isMember(worker.getNodeId()))
