@@ -6,6 +6,7 @@ import dev.trivet.storage.format.RowGroupEncoder;
 import dev.trivet.storage.format.SectionIndex;
 import dev.trivet.storage.table.ObservedDomain;
 import dev.trivet.storage.table.StorageMessages.SealLoad;
+import dev.trivet.storage.table.TableLayout;
 import java.util.List;
 
 /** Sorts and encodes staged buckets into one data file, on all free encoder slots. */
@@ -34,11 +35,10 @@ final class FileEncoder {
   void addSection(int bucket, SectionSorter sorter) {
     SectionIndex.Builder index = new SectionIndex.Builder();
     sorter.sortBatches(
-        load.openBucket(bucket).listBatches(load),
         batches ->
             queue.submitTask(
                 getWorkingBytes(batches),
-                () -> encodeRowGroup(bucket, batches),
+                () -> encodeRowGroup(bucket, sorter.getLayout(), batches),
                 rowGroup -> addRowGroup(rowGroup, index)));
     queue.submitAction(() -> file.endSection(bucket, index.build()));
   }
@@ -54,11 +54,11 @@ final class FileEncoder {
         + 2 * batches.stream().mapToLong(batch -> batch.summary.expandedBytes()).sum();
   }
 
-  private RowGroupEncoder.EncodedRowGroup encodeRowGroup(int bucket, List<StagedBatch> batches) {
+  private RowGroupEncoder.EncodedRowGroup encodeRowGroup(
+      int bucket, TableLayout layout, List<StagedBatch> batches) {
     List<byte[]> contents = load.readBatches(batches);
     BucketPartitioner.checkBucket(request.layout(), contents, bucket, request.bucketCount());
-    return new RowGroupEncoder(request.layout(), contents, (int) StagedBatch.countRows(batches))
-        .encode(cpu);
+    return new RowGroupEncoder(layout, contents, (int) StagedBatch.countRows(batches)).encode(cpu);
   }
 
   private void addRowGroup(RowGroupEncoder.EncodedRowGroup rowGroup, SectionIndex.Builder index) {

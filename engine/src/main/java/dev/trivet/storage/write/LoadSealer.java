@@ -201,6 +201,7 @@ public final class LoadSealer {
           size.bucket,
           new SectionSorter(
               request.layout(),
+              load.openBucket(size.bucket).listBatches(load),
               load,
               queue,
               sizing.getSealSortBytes(),

@@ -1,5 +1,7 @@
 package dev.trivet.storage.write;
 
+import dev.trivet.columnar.Batch;
+import dev.trivet.columnar.encoding.BatchCodec;
 import dev.trivet.storage.table.Groups;
 import dev.trivet.storage.table.TableLayout;
 import java.util.ArrayDeque;
@@ -29,13 +31,19 @@ final class SectionSorter {
   /** More ranges in one pass would make the intermediate batches tiny. */
   private static final int MAX_RANGE_COUNT = 64;
 
+  private static final int SAMPLE_BATCHES_PER_RANGE = 16;
+
   private static final long TASK_DECODED_BYTES = 6 << 20;
 
   private final TableLayout layout;
+  private final List<StagedBatch> sectionBatches;
   private final StagedLoad load;
   private final EncoderQueue queue;
   private final long sortBytes;
   private final Consumer<StagedBatch> stageBatch;
+
+  /** Whether the batches' summaries have the keys of another order, until the first pass. */
+  private boolean hasOtherKeys;
 
   /**
    * Creates a sorter that keeps a range of up to {@code sortBytes} in memory.
@@ -43,12 +51,15 @@ final class SectionSorter {
    * @param stageBatch takes the intermediate batches of larger ranges, and may spill them
    */
   SectionSorter(
-      TableLayout layout,
+      TableLayout tableLayout,
+      List<StagedBatch> batches,
       StagedLoad load,
       EncoderQueue queue,
       long sortBytes,
       Consumer<StagedBatch> stageBatch) {
-    this.layout = layout;
+    layout = SourceOrder.chooseLayout(tableLayout, load, batches);
+    hasOtherKeys = !layout.equals(tableLayout);
+    sectionBatches = new ArrayList<>(batches);
     this.load = load;
     this.queue = queue;
     this.sortBytes = sortBytes;
@@ -60,8 +71,12 @@ final class SectionSorter {
   }
 
   /** Passes the batches of each row group to {@code consumer}, in key order. */
-  void sortBatches(List<StagedBatch> batches, Consumer<List<StagedBatch>> consumer) {
-    sortRange(new ArrayList<>(batches), false, consumer);
+  void sortBatches(Consumer<List<StagedBatch>> consumer) {
+    sortRange(sectionBatches, false, consumer);
+  }
+
+  TableLayout getLayout() {
+    return layout;
   }
 
   /** May clear {@code batches}, so that their memory is freed as they are partitioned. */
@@ -95,10 +110,12 @@ final class SectionSorter {
   /** Returns the batches of each key range that has rows. */
   private List<List<StagedBatch>> partitionBatches(List<StagedBatch> batches, boolean isResident) {
     RangePartitioner partitioner =
-        RangePartitioner.create(layout, batches, chooseRangeCount(batches));
+        RangePartitioner.create(
+            layout, hasOtherKeys ? summarizeSample(batches) : batches, chooseRangeCount(batches));
     List<List<StagedBatch>> ranges = partitioner.createRanges();
     Deque<List<StagedBatch>> taskInputs = assignWholeBatches(batches, partitioner, ranges);
     batches.clear();
+    hasOtherKeys = false;
     while (!taskInputs.isEmpty()) {
       List<StagedBatch> input = taskInputs.remove();
       queue.submitTask(
@@ -115,6 +132,23 @@ final class SectionSorter {
     return ranges.stream().filter(range -> !range.isEmpty()).toList();
   }
 
+  /** Returns a sample of {@code batches}, with summaries that have the keys of {@link #layout}. */
+  private List<StagedBatch> summarizeSample(List<StagedBatch> batches) {
+    StagingEncoder encoder = new StagingEncoder(layout);
+    List<StagedBatch> sample = new ArrayList<>();
+    int count = SAMPLE_BATCHES_PER_RANGE * chooseRangeCount(batches);
+    for (StagedBatch batch : SourceOrder.sampleBatches(batches, count)) {
+      Batch rows =
+          BatchCodec.decode(layout.getTypes(), load.readBatches(List.of(batch)).getFirst());
+      encoder.encodeRange(
+          rows,
+          0,
+          rows.rowCount(),
+          (summary, _) -> sample.add(new StagedBatch(0, 0, summary, new byte[0])));
+    }
+    return sample;
+  }
+
   /**
    * Adds each batch that lies within one range to it, and returns the others, grouped for tasks.
    */
@@ -123,7 +157,8 @@ final class SectionSorter {
     List<StagedBatch> spanning = new ArrayList<>();
     for (StagedBatch batch : batches) {
       int range = partitioner.findRange(batch.summary.getMinimumKey());
-      boolean isWhole = range == partitioner.findRange(batch.summary.getMaximumKey());
+      boolean isWhole =
+          !hasOtherKeys && range == partitioner.findRange(batch.summary.getMaximumKey());
       (isWhole ? ranges.get(range) : spanning).add(batch);
     }
     return new ArrayDeque<>(
