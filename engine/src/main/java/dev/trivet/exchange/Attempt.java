@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   private final Transport transport;
   private final long id;
+  private final int sliceNumber;
   private final TaskLayout layout;
   private final Budgets budgets;
   private final ExchangeOptions options;
@@ -56,6 +57,7 @@ final class Attempt {
       ExchangeMemory memory) {
     this.transport = transport;
     this.id = id;
+    sliceNumber = 0;
     this.layout = layout;
     this.budgets = budgets;
     this.options = options;
@@ -73,6 +75,27 @@ final class Attempt {
       throw new IllegalArgumentException("node " + transport.getNodeId() + " has no task");
     }
     localTasks = IntStream.range(0, taskWorkers.length).filter(this::isLocalTask).toArray();
+  }
+
+  /** Creates the attempt of one slice of {@code parent}, which has one lane. */
+  Attempt(Attempt parent, int sliceNumber) {
+    this.sliceNumber = sliceNumber;
+    transport = parent.transport;
+    id = parent.id;
+    layout = parent.layout;
+    budgets = parent.budgets;
+    options =
+        new ExchangeOptions(
+            parent.options.batchRowCount(),
+            parent.options.minDirectBlockBytes(),
+            parent.options.compressesBlocks(),
+            1);
+    account = parent.account;
+    oversizedBlocks = parent.oversizedBlocks;
+    workerIds = parent.workerIds;
+    taskWorkers = parent.taskWorkers;
+    localWorker = parent.localWorker;
+    localTasks = parent.localTasks;
   }
 
   TaskLayout getLayout() {
@@ -217,7 +240,7 @@ final class Attempt {
     transport.sendMessage(
         workerIds.get(worker),
         id,
-        header.encode(),
+        header.encode(sliceNumber),
         payload,
         account,
         () -> {

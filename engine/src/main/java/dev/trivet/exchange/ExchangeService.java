@@ -69,7 +69,13 @@ public final class ExchangeService {
       ExchangeMemory memory) {
     Attempt attempt = new Attempt(transport, attemptId, layout, budgets, options, account, memory);
     FragmentExchanges exchanges =
-        new FragmentExchanges(attempt, specs, () -> closeAttempt(attemptId));
+        new FragmentExchanges(
+            attempt,
+            specs,
+            () -> {
+              closeAttempt(attemptId);
+              attempt.getOversizedBlocks().close();
+            });
     EarlyArrivals arrivals;
     synchronized (this) {
       if (closedAttemptIds.contains(attemptId)

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One worker's part of the exchanges of one fragment attempt.
@@ -24,12 +25,20 @@ public final class FragmentExchanges implements AutoCloseable {
   private final Attempt attempt;
   private final Runnable onClose;
   private final Map<Integer, Exchange> exchanges = new ConcurrentHashMap<>();
-  private final Map<Integer, RequestExchange> requestExchanges = new HashMap<>();
+  private final Map<Integer, RequestExchange> requestExchanges = new ConcurrentHashMap<>();
   private final Map<Integer, Channel> channels = new HashMap<>();
+  private final PeerMessages peerMessages;
+  private final SliceExchanges slices;
+  private volatile boolean dependsOnPeers;
+  private volatile @Nullable TrivetException disconnectError;
 
   FragmentExchanges(Attempt attempt, List<ExchangeSpec> specs, Runnable onClose) {
     this.attempt = attempt;
     this.onClose = onClose;
+    peerMessages = new PeerMessages(attempt);
+    channels.put(PeerMessages.CHANNEL_ID, peerMessages);
+    slices = new SliceExchanges(attempt);
+    dependsOnPeers = !specs.isEmpty();
     Messenger messenger = new Messenger(attempt);
     for (ExchangeSpec spec : specs) {
       if (spec.routing() instanceof Routing.Lookup) {
@@ -53,6 +62,24 @@ public final class FragmentExchanges implements AutoCloseable {
   /** Removes an exchange that no worker opens, so that its end costs no messages. */
   public void skipExchange(int exchangeId) {
     exchanges.remove(exchangeId);
+    requestExchanges.remove(exchangeId);
+  }
+
+  public PeerMessages getPeerMessages() {
+    dependsOnPeers = true;
+    TrivetException error = disconnectError;
+    if (error != null) {
+      fail(error);
+    }
+    return peerMessages;
+  }
+
+  /**
+   * Opens one lane's instances of {@code specs} for one slice. They fail together with these
+   * exchanges. Every worker must open, finish and close each {@code sliceNumber}, from 1.
+   */
+  public FragmentExchanges openSlice(int sliceNumber, List<ExchangeSpec> specs) {
+    return slices.openSlice(sliceNumber, specs);
   }
 
   /**
@@ -91,9 +118,13 @@ public final class FragmentExchanges implements AutoCloseable {
   @Override
   public void close() {
     onClose.run();
-    attempt.fail(new TrivetException(SqlState.QUERY_CANCELED, "the fragment was aborted"));
+    fail(new TrivetException(SqlState.QUERY_CANCELED, "the fragment was aborted"));
     attempt.closeLeases();
-    attempt.getOversizedBlocks().close();
+  }
+
+  void fail(TrivetException error) {
+    attempt.fail(error);
+    slices.failSlices(error);
   }
 
   IoAccount getAccount() {
@@ -101,6 +132,16 @@ public final class FragmentExchanges implements AutoCloseable {
   }
 
   void onMessage(String sourceNodeId, byte[] encodedHeader, byte[] payload) {
+    int sliceNumber = Header.decodeSliceNumber(encodedHeader);
+    if (sliceNumber == 0) {
+      handleMessage(sourceNodeId, encodedHeader, payload);
+    } else {
+      slices.deliver(
+          sliceNumber, slice -> slice.handleMessage(sourceNodeId, encodedHeader, payload));
+    }
+  }
+
+  private void handleMessage(String sourceNodeId, byte[] encodedHeader, byte[] payload) {
     try {
       Signal.runForPeer(sourceNodeId, () -> dispatchMessage(Header.decode(encodedHeader), payload));
     } catch (RuntimeException e) {
@@ -113,8 +154,11 @@ public final class FragmentExchanges implements AutoCloseable {
   }
 
   void onDisconnect(String nodeId, TrivetException error) {
-    if (!channels.isEmpty() && attempt.getWorkerIds().contains(nodeId)) {
-      attempt.fail(error);
+    if (attempt.getWorkerIds().contains(nodeId)) {
+      disconnectError = error;
+      if (dependsOnPeers) {
+        fail(error);
+      }
     }
   }
 

@@ -33,7 +33,8 @@ record Header(
   private static final int TARGET_OFFSET = SOURCE_OFFSET + Integer.BYTES;
   private static final int FINAL_COUNT_OFFSET = TARGET_OFFSET + Integer.BYTES;
   private static final int BATCH_SIZE_OFFSET = FINAL_COUNT_OFFSET + Integer.BYTES;
-  private static final int FIXED_BYTES = BATCH_SIZE_OFFSET + Byte.BYTES;
+  private static final int SLICE_OFFSET = BATCH_SIZE_OFFSET + Byte.BYTES;
+  private static final int FIXED_BYTES = SLICE_OFFSET + Integer.BYTES;
 
   enum Kind {
     /** Blocks. The values are credits (see {@link Messenger}). */
@@ -64,7 +65,14 @@ record Header(
         values);
   }
 
-  byte[] encode() {
+  /**
+   * Returns the number of the slice whose exchanges get the message, or 0 for the attempt's own.
+   */
+  static int decodeSliceNumber(byte[] bytes) {
+    return BigEndian.readInt(bytes, SLICE_OFFSET);
+  }
+
+  byte[] encode(int sliceNumber) {
     byte[] bytes = new byte[FIXED_BYTES + values.length * Integer.BYTES];
     bytes[0] = (byte) kind.ordinal();
     BigEndian.writeInt(bytes, CHANNEL_OFFSET, channelId);
@@ -72,6 +80,7 @@ record Header(
     BigEndian.writeInt(bytes, TARGET_OFFSET, target);
     BigEndian.writeInt(bytes, FINAL_COUNT_OFFSET, finalCount);
     bytes[BATCH_SIZE_OFFSET] = (byte) creditBatchSize;
+    BigEndian.writeInt(bytes, SLICE_OFFSET, sliceNumber);
     for (int i = 0; i < values.length; i++) {
       BigEndian.writeInt(bytes, FIXED_BYTES + i * Integer.BYTES, values[i]);
     }

@@ -18,7 +18,13 @@ public record RuntimeChoices(Set<Choice> disabled, Set<Choice> forced) {
     COMPACT_TABLES,
     LOOKUP_CHAINS,
     PAYLOAD_DICTIONARIES,
-    SHARED_READS;
+    SHARED_READS,
+    SLICES,
+    RESIDUAL_SLICES,
+    FETCH_JOINS,
+    WHOLE_FETCHES,
+    DENSE_GROUPS,
+    MOVING_OWNERS;
 
     /** Returns this choice's bit of {@link OperatorMetric#CHOICE_FLAGS}. */
     public long getFlag() {

@@ -36,6 +36,7 @@ import dev.trivet.storage.repair.SectionVerifier;
 import dev.trivet.storage.scan.BufferCache;
 import dev.trivet.storage.scan.ColumnClustering;
 import dev.trivet.storage.scan.ParallelScan;
+import dev.trivet.storage.scan.ParsedIndexes;
 import dev.trivet.storage.scan.ReadAhead;
 import dev.trivet.storage.scan.ScanBuffers;
 import dev.trivet.storage.scan.ScanCounters;
@@ -272,8 +273,24 @@ public final class Storage implements AutoCloseable {
       ReadAhead readAhead,
       ScanCounters counters,
       CompletableFuture<Void> diskLag) {
+    return planScan(request, laneCount, readAhead, counters, diskLag, null);
+  }
+
+  /** The same, for one of several scans that share {@code indexes}. */
+  public ParallelScan planScan(
+      ScanRequest request,
+      int laneCount,
+      ReadAhead readAhead,
+      ScanCounters counters,
+      CompletableFuture<Void> diskLag,
+      @Nullable ParsedIndexes indexes) {
     return new ParallelScan(
-        request, laneCount, scanResources.withNewDeletions(), readAhead, counters, diskLag);
+        request,
+        laneCount,
+        scanResources.withNewDeletions().withIndexes(indexes),
+        readAhead,
+        counters,
+        diskLag);
   }
 
   public ReadAhead createReadAhead(IoAccount account, @Nullable SharedReads sharedReads) {

@@ -7,12 +7,14 @@ import dev.trivet.execution.pipeline.FragmentTables;
 import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.storage.Storage;
+import dev.trivet.storage.scan.ParsedIndexes;
 import dev.trivet.storage.scan.SharedReads;
 import dev.trivet.storage.scan.SplitSource;
 import dev.trivet.storage.table.TableVersion;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Gives the scan nodes of one attempt their sources. */
 record AttemptTables(
@@ -20,12 +22,20 @@ record AttemptTables(
     Storage storage,
     FragmentProfiler profiler,
     int batchRowCount,
+    int laneCount,
     CompletableFuture<Void> diskLag,
-    Map<Long, SharedReads> sharedReadsByTableId)
+    Map<Long, SharedReads> sharedReadsByTableId,
+    @Nullable ParsedIndexes indexes)
     implements FragmentTables {
   @Override
   public SplitSource openSource(Scan scan) {
     return new TableSource(this, scan);
+  }
+
+  @Override
+  public FragmentTables getSliceTables() {
+    return new AttemptTables(
+        attempt, storage, profiler, batchRowCount, 1, diskLag, Map.of(), attempt.sliceIndexes);
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
 import dev.trivet.execution.pipeline.FragmentTables;
 import dev.trivet.execution.pipeline.LaneSinks;
+import dev.trivet.execution.slice.SliceRegion;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.node.PeerDiskFailure;
@@ -33,6 +34,7 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.ReplicaShare;
+import dev.trivet.storage.scan.ParsedIndexes;
 import dev.trivet.storage.scan.SharedReads;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +56,7 @@ final class FragmentAttempt implements FragmentInputs {
   final TableCopies tableCopies;
   final int laneCount;
   final List<ReplicaShare> replicaShares;
+  final ParsedIndexes sliceIndexes = new ParsedIndexes();
 
   private final FragmentAnalysis analysis;
   private final int batchRowCount;
@@ -153,14 +156,27 @@ final class FragmentAttempt implements FragmentInputs {
         worker.storage,
         analysis.getProfiler(),
         batchRowCount,
+        laneCount,
         monitoring.diskLag,
-        sharedReadsByTableId);
+        sharedReadsByTableId,
+        null);
   }
 
   @Override
   public List<BatchReader> openOutput(ReadOutput node, int task) {
     StoredOutput output = requireNonNull(request.inputs().get(node.fragmentId()));
     return openStoredOutput(output, task, Column.getTypes(node.outputs()));
+  }
+
+  @Override
+  public List<SliceRegion> findSliceRegions() {
+    return request.checkpoints() != null
+        ? List.of()
+        : SliceRegion.findAll(
+            request.fragment().root(),
+            request.tables(),
+            request.layout(),
+            request.options().choices());
   }
 
   @Override

@@ -47,10 +47,11 @@ final class TableSource implements SplitSource {
   public SplitScan planScan(List<Split> splits, List<ScanFilter> filters, int readOrder) {
     return storage.planScan(
         createRequest(splits.stream().map(TableSplit.class::cast).toList(), filters, readOrder),
-        attempt.laneCount,
+        tables.laneCount(),
         readAhead,
         tables.profiler().getScanCounters(scan),
-        tables.diskLag());
+        tables.diskLag(),
+        tables.indexes());
   }
 
   @Override
@@ -59,12 +60,18 @@ final class TableSource implements SplitSource {
   }
 
   @Override
-  public void visitPages(int[] buckets, List<ScanFilter> filters) {
+  public BatchReader openReader(int[] buckets, List<ScanFilter> filters) {
     ScanRequest request = createRequest(List.of(new TableSplit(buckets)), filters, 0);
-    SplitScan pages = storage.startScan(request, 1, new ScanCounters(), tables.diskLag());
-    try (BatchReader reader = pages.openReaders(List.of(filters)).getFirst()) {
-      while (reader.read() != null) {}
-    }
+    SplitScan pages =
+        storage.planScan(
+            request,
+            1,
+            storage.createReadAhead(attempt.account, null),
+            new ScanCounters(),
+            tables.diskLag(),
+            tables.indexes());
+    pages.startReads();
+    return pages.openReaders(List.of(filters)).getFirst();
   }
 
   @Override

@@ -183,6 +183,22 @@ public record PlannerSettings(
     PAYLOAD_DICTIONARIES,
     /** Reading the chunks that several scans of a fragment need from the disks once. */
     SHARED_READS,
+    /** Joining one range of the probe scan's stored order at a time, with the rows it can match. */
+    SLICES,
+    /**
+     * Leaving the outliers of the probe scan to a slice of their own, so that they widen no other.
+     */
+    RESIDUAL_SLICES,
+    /**
+     * Fetching the build rows of a slice's dense keys by bitmap, in place of an exchange of rows.
+     */
+    FETCH_JOINS,
+    /** Fetching the build rows of all keys of a slice, if the probe rows have most of them. */
+    WHOLE_FETCHES,
+    /** Combining the rows of a slice's dense group keys by bitmap, before their exchange. */
+    DENSE_GROUPS,
+    /** Giving a worker fewer keys of a slice if it was slow in an earlier one. Only if forced. */
+    MOVING_OWNERS,
     /** Buffering the input of an aggregate or window, to process it in cache-sized partitions. */
     RADIX_PARTITIONS,
     /** Computing a window's aggregates of whole partitions without a sort. */
@@ -223,6 +239,10 @@ public record PlannerSettings(
             CHECKPOINTS,
             JOIN_INDEXES,
             TABLE_COPIES,
+            SLICES,
+            FETCH_JOINS,
+            DENSE_GROUPS,
+            MOVING_OWNERS,
             ARRAY_TABLES,
             COMPACT_TABLES,
             LOOKUP_CHAINS,

@@ -28,6 +28,12 @@ final class SqlFileTest {
       List.of(
           new PlanShape("balanced", "auto", "on", 0, 2048),
           new PlanShape(
+              "balanced", "auto", "on", 0, 7, "slices, fetch_joins, dense_groups, moving_owners"),
+          new PlanShape(
+              "right_deep", "repartition", "off", 0, 2048, "slices, fetch_joins, dense_groups"),
+          new PlanShape(
+              "balanced", "auto", "off", 1, 3, "slices, fetch_joins, dense_groups, remote_lookups"),
+          new PlanShape(
               "balanced",
               "auto",
               "on",

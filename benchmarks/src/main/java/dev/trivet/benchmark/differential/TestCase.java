@@ -44,7 +44,13 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
           case 1 ->
               "replanning, cte_inlining, eager_aggregation, semi_join_reduction, deferred_joins, join_indexes";
           case 2 -> "checkpoints, partition_reuse, range_filters, join_indexes, early_projections";
-          case 3 -> settings.hashCode() % 2 == 0 ? "remote_lookups" : "remote_lookups, checkpoints";
+          case 3 ->
+              switch (Math.floorMod(settings.hashCode(), 4)) {
+                case 0 -> "remote_lookups";
+                case 1 -> "remote_lookups, checkpoints";
+                case 2 -> "remote_lookups, slices";
+                default -> "slices, fetch_joins, dense_groups";
+              };
           default -> settings.hashCode() % 2 == 0 ? "" : "replication, table_copies";
         };
     String tableSetting =

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.encoding.BitRowCodec;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The two halves of a {@link LookupProber}, for a table and probe rows that lie on different tasks.
@@ -14,8 +15,22 @@ public final class SplitLookup {
   private long[][] buildWords = {};
 
   /** Creates the half that emits the rows of one lane. */
-  public SplitLookup(JoinSpec spec, BatchSink downstream) {
-    prober = new LookupProber(spec, _ -> buildWords, null, downstream);
+  public SplitLookup(JoinSpec spec, @Nullable ChainLink link, BatchSink downstream) {
+    prober = new LookupProber(spec, _ -> buildWords, link, downstream);
+  }
+
+  /** Returns whether one build row decides the output of each probe row, if the keys are unique. */
+  public static boolean allowsLookup(JoinSpec spec) {
+    return spec.allowsLookup;
+  }
+
+  public static boolean ignoresDuplicates(JoinSpec spec) {
+    return spec.ignoresDuplicates;
+  }
+
+  /** Returns the indexes of the build columns that the words hold. */
+  public static int[] getPayloadIndexes(JoinSpec spec) {
+    return spec.payloadIndexes;
   }
 
   /** Returns whether one resident row of {@code side} decides the output of each probe row. */

@@ -27,6 +27,7 @@ import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.storage.scan.ScanFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,7 @@ public final class FragmentAnalysis {
   private final @Nullable TopThreshold threshold;
   private final Domains domains = new Domains();
   private final List<ExchangeSpec> exchanges = new ArrayList<>();
+  private final Map<PlanNode, List<ExchangeSpec>> exchangesByNode = new IdentityHashMap<>();
   private final Map<Integer, JoinSpec> joins = new HashMap<>();
   private final Map<Integer, LookupSpec> lookupsByExchangeId = new HashMap<>();
   private final Map<Integer, Integer> sharerCounts = new HashMap<>();
@@ -63,6 +65,15 @@ public final class FragmentAnalysis {
   /** Returns the plan's exchanges, and those of its global runtime filters. */
   public List<ExchangeSpec> getExchanges() {
     return exchanges;
+  }
+
+  /** Returns the exchanges of an exchange node, or those of a join's runtime filters. */
+  List<ExchangeSpec> getExchanges(PlanNode node) {
+    return exchangesByNode.getOrDefault(node, List.of());
+  }
+
+  Domains getDomains() {
+    return domains;
   }
 
   public FragmentProfiler getProfiler() {
@@ -169,12 +180,13 @@ public final class FragmentAnalysis {
         for (int index = 0; index < rangeCount; index++) {
           int id = getExchangeId(exchange, index);
           if (exchange.routing() instanceof Routing.Lookup) {
-            exchanges.addAll(
-                RemoteJoinPipeline.listExchanges(
-                    id, getLookupSpec(exchange), domains, sharerCount, meter));
+            RemoteJoinPipeline.listExchanges(
+                    id, getLookupSpec(exchange), domains, sharerCount, meter)
+                .forEach(spec -> addExchange(exchange, spec));
             continue;
           }
-          exchanges.add(
+          addExchange(
+              exchange,
               new ExchangeSpec(
                   id, getFields(exchange), exchange.routing(), keyIndexes, sharerCount, meter));
         }
@@ -233,7 +245,8 @@ public final class FragmentAnalysis {
         }
         List<Field> fields = FilterKeySender.FIELDS;
         Routing routing = new Routing.Broadcast(ESTIMATED_FILTER_BYTES);
-        exchanges.add(
+        addExchange(
+            join,
             new ExchangeSpec(
                 getExchangeId(filter),
                 fields,
@@ -243,5 +256,10 @@ public final class FragmentAnalysis {
                 profiler.getOperator(join).meter));
       }
     }
+  }
+
+  private void addExchange(PlanNode owner, ExchangeSpec spec) {
+    exchanges.add(spec);
+    exchangesByNode.computeIfAbsent(owner, _ -> new ArrayList<>()).add(spec);
   }
 }

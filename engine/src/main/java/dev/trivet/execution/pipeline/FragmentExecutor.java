@@ -7,6 +7,7 @@ import dev.trivet.columnar.BatchSink;
 import dev.trivet.columnar.BatchSplitter;
 import dev.trivet.execution.OperatorContext;
 import dev.trivet.execution.ThreadScope;
+import dev.trivet.execution.slice.SlicePlan;
 import dev.trivet.expression.ConstantFolder;
 import dev.trivet.expression.value.Constants;
 import dev.trivet.io.Futures;
@@ -14,6 +15,7 @@ import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.PlanNode.Aggregate;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
 import dev.trivet.plan.PlanNode.PerBucket;
@@ -34,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a fragment's plan on the tasks of one node, each on all lanes. */
 public final class FragmentExecutor {
@@ -42,12 +45,13 @@ public final class FragmentExecutor {
   final FragmentInputs inputs;
   final JoinPipelines joins;
 
-  private final UnaryPipelines operators = new UnaryPipelines(this);
+  final UnaryPipelines operators = new UnaryPipelines(this);
   final TaskLayout layout;
   private final int laneCount;
   private final int[] localTasks;
   private final ThreadScope threads;
-  private final Set<BatchReader> unstartedReaders = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable SlicePlan slicePlan;
+  private final Set<BatchReader> unstartedReaders;
 
   /** Creates an executor of the tasks of {@code nodeId}. Failing {@code threads} cancels it. */
   public FragmentExecutor(
@@ -64,11 +68,31 @@ public final class FragmentExecutor {
     this.context = context;
     this.inputs = inputs;
     this.threads = threads;
+    unstartedReaders = ConcurrentHashMap.newKeySet();
+
     joins = new JoinPipelines(this);
     localTasks =
         IntStream.range(0, layout.getTaskCount())
             .filter(task -> layout.taskNodeIds().get(task).equals(nodeId))
             .toArray();
+  }
+
+  private FragmentExecutor(FragmentExecutor parent, FragmentInputs inputs, ThreadScope threads) {
+    this.inputs = inputs;
+    this.threads = threads;
+    analysis = parent.analysis;
+    layout = parent.layout;
+    laneCount = 1;
+    context = parent.context;
+    localTasks = parent.localTasks;
+    unstartedReaders = parent.unstartedReaders;
+
+    joins = new JoinPipelines(this);
+  }
+
+  /** Returns an executor with one lane. */
+  FragmentExecutor createSliceExecutor(FragmentInputs sliceInputs, ThreadScope sliceThreads) {
+    return new FragmentExecutor(this, sliceInputs, sliceThreads);
   }
 
   /**
@@ -101,6 +125,7 @@ public final class FragmentExecutor {
     if (inputs.expectsDiskReads()) {
       scheduler.enablePrefetch(new PruningPredictor(analysis, inputs.getTables(), scope.buckets));
     }
+    slicePlan = SliceLoop.planSlices(inputs, scope.buckets);
     Pipeline pipeline = prepare(analysis.getRoot(), scope);
     if (scheduler.needsPrefetchThread()) {
       fork(() -> scheduler.prefetchScans(inputs.getTables()));
@@ -166,7 +191,19 @@ public final class FragmentExecutor {
         });
   }
 
+  @SuppressWarnings("ReferenceEquality") // Equal subplans may occur in several places.
   Pipeline prepare(PlanNode node, Scope scope) {
+    SlicePlan plan = slicePlan;
+    Pipeline prepared = null;
+    if (scope.slice != null) {
+      prepared = scope.slice.takePreparedInput(node);
+    } else if (plan != null && node == plan.getTop()) {
+      // Each slice counts and filters the rows of the node.
+      prepared = getProfiler(node).meter.callTask(() -> new SliceLoop(this, plan, scope));
+    }
+    if (prepared != null) {
+      return prepared;
+    }
     ProbeRanges ranges = scope.level == Scope.Level.TASK ? analysis.findRanges(node) : null;
     if (ranges != null && analysis.repeatsRangeOperator()) {
       // Each range counts and filters the rows of the node.
@@ -174,7 +211,7 @@ public final class FragmentExecutor {
     }
     return getProfiler(node)
         .profilePipeline(
-            scope.getRangeCount(),
+            scope.getRunCount(),
             scope.getInstanceCount(),
             () ->
                 filterOutput(
@@ -212,12 +249,18 @@ public final class FragmentExecutor {
     return switch (node) {
       case Scan scan when scope.level == Scope.Level.TABLE_COPY ->
           new TableCopyPipeline(this, scan, scope);
+      case Scan scan when scope.slice != null ->
+          scope.slice.measureScan(new ScanPipeline(this, scan, scope));
       case Scan scan -> scope.takeScan(scan).orElseGet(() -> new ScanPipeline(this, scan, scope));
       case ReadOutput read -> sinks -> transferRows(inputs.openOutput(read, scope.task), sinks);
       case Values values ->
           sinks ->
               runLanes(lane -> emitValues(values, scope.task == 0 && lane == 0, sinks.get(lane)));
+      case Join join when scope.slice != null -> scope.slice.prepareJoin(this, join, scope);
       case Join join -> joins.prepare(join, scope);
+      case Aggregate aggregate when scope.slice != null ->
+          scope.slice.prepareAggregate(this, aggregate, scope);
+      case PerBucket perBucket when scope.slice != null -> prepare(perBucket.input(), scope);
       case PerBucket perBucket -> new BucketLoop(this, perBucket, scope);
       case Exchange exchange -> prepareExchange(exchange, scope);
       case Union union -> prepareUnion(union, scope);

@@ -3,6 +3,7 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.exchange.FragmentExchanges;
+import dev.trivet.execution.slice.SliceRegion;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import java.util.List;
 
@@ -19,6 +20,11 @@ public interface FragmentInputs {
   /** Returns false if there are no tables, or the buffer cache is expected to serve all scans. */
   default boolean expectsDiskReads() {
     return false;
+  }
+
+  /** Returns the parts of the fragment of which one may run in slices. */
+  default List<SliceRegion> findSliceRegions() {
+    return List.of();
   }
 
   List<BatchReader> openOutput(ReadOutput node, int task);

@@ -21,4 +21,7 @@ public interface FragmentTables {
    * budget has room.
    */
   CompletableFuture<Void> getPrefetchSignal();
+
+  /** Returns the tables for scans that have one lane, and share no reads with other scans. */
+  FragmentTables getSliceTables();
 }

@@ -4,6 +4,7 @@ import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.LaneTeam;
 import dev.trivet.execution.join.BuildSide;
+import dev.trivet.execution.join.ChainLink;
 import dev.trivet.execution.join.JoinBuilder;
 import dev.trivet.execution.join.ProbeGroup;
 import dev.trivet.execution.pipeline.Scope.Level;
@@ -28,15 +29,25 @@ final class JoinPipelines {
   }
 
   Pipeline prepare(Join join, Scope scope) {
-    boolean isPerBucket = scope.level == Level.BUCKET;
-    CompletableFuture<BuildSide> build;
+    return prepareProbe(join, scope, startBuild(join, scope));
+  }
+
+  CompletableFuture<BuildSide> startBuild(Join join, Scope scope) {
     if (!join.isReplicated()) {
-      build = startPartitionedBuild(join, scope);
-    } else if (isPerBucket) {
-      build = scope.find(Level.NODE).getBuild(join.id());
-    } else {
-      build = startReplicatedBuild(join, scope);
+      return startPartitionedBuild(join, scope);
     }
+    return scope.level == Level.BUCKET
+        ? scope.find(Level.NODE).getBuild(join.id())
+        : startReplicatedBuild(join, scope);
+  }
+
+  @Nullable ChainLink findLink(Join join) {
+    return chains.findLink(join);
+  }
+
+  /** Returns the pipeline of the join's outputs, which ends one use of {@code build}. */
+  Pipeline prepareProbe(Join join, Scope scope, CompletableFuture<BuildSide> build) {
+    boolean isPerBucket = scope.level == Level.BUCKET;
     RangeSequence ranges = scope.getRanges();
     ranges.addBuild(build);
     if (join.isRemote()) {
@@ -156,7 +167,10 @@ final class JoinPipelines {
             ? prepareLocalBroadcast(broadcast, taskScope)
             : startBroadcast(broadcast, taskScope);
     if (taskScope.isFirstTask()) {
-      Pipeline receiver = executor.getProfiler(broadcast).profilePipeline(1, () -> rows);
+      Pipeline receiver =
+          executor
+              .getProfiler(broadcast)
+              .profilePipeline(scope.slice == null ? 1 : scope.getRunCount(), () -> rows);
       int userCount = executor.getLocalTaskCount() * scope.getRangeCount();
       executor.fork(
           executor.getProfiler(join).sinkMeter,

@@ -182,7 +182,7 @@ final class RemoteJoinPipeline implements Pipeline {
   }
 
   private Pipeline profileExchange(Pipeline pipeline) {
-    return executor.getProfiler(exchange).profilePipeline(scope.getRangeCount(), () -> pipeline);
+    return executor.getProfiler(exchange).profilePipeline(scope.getRunCount(), () -> pipeline);
   }
 
   private List<BatchSink> openProbers(BuildSide side, List<BatchSink> sinks) {

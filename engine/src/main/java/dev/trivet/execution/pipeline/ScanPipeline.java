@@ -179,7 +179,11 @@ final class ScanPipeline implements Pipeline {
   /** Returns one lane's filters of {@code scan}, which reads {@code columns}. */
   static List<ScanFilter> createFilters(
       FragmentAnalysis analysis, Scan scan, List<Column> columns, Scope scope) {
-    List<ScanFilter> filters = new ArrayList<>(PredicateFilter.split(scan.filter(), columns));
+    List<ScanFilter> filters = new ArrayList<>();
+    if (scope.slice != null) {
+      filters.addAll(scope.slice.createScanFilters(scan));
+    }
+    filters.addAll(PredicateFilter.split(scan.filter(), columns));
     analysis.createThresholdFilter(scan, columns).ifPresent(filters::add);
     for (RuntimeFilter.Target target : scan.runtimeFilters()) {
       CompletableFuture<Optional<KeyFilter>> filter =

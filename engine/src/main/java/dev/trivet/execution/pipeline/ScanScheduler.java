@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanScheduler {
   private final Queue<ScanPipeline> waitingScans = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger scanCount = new AtomicInteger();
+  private final AtomicInteger scanCount;
 
   /** Includes the task's root pipeline from the start. */
   private final AtomicInteger runningPipelineCount = new AtomicInteger(1);
@@ -23,6 +23,10 @@ final class ScanScheduler {
   private final IdentityHashMap<Scan, ScanSeries> seriesByNode = new IdentityHashMap<>();
   private volatile @Nullable PruningPredictor predictor;
   private volatile CompletableFuture<Void> stateChange = new CompletableFuture<>();
+
+  ScanScheduler(int precedingScanCount) {
+    scanCount = new AtomicInteger(precedingScanCount);
+  }
 
   /** Lets scans read before they run. Call it before any scan is added. */
   void enablePrefetch(PruningPredictor newPredictor) {

@@ -23,13 +23,18 @@ final class Scope {
     /** The input of a local broadcast, whose scan reads a copy of its table. */
     TABLE_COPY,
     RANGE,
-    BUCKET
+    BUCKET,
+    /** The builds that all slices share. It stands for a bucket, since it has all of them. */
+    REGION,
+    /** Stands for every level, since a slice is like a fragment of its own. */
+    SLICE
   }
 
   final Level level;
   final int task;
   final int[] buckets;
   final int rangeIndex;
+  final @Nullable Slice slice;
 
   /** One for each task. That of a table copy never prefetches. */
   final ScanScheduler scanScheduler;
@@ -61,10 +66,31 @@ final class Scope {
     this.buckets = buckets;
     this.ranges = ranges;
     this.rangeIndex = rangeIndex;
+    slice = null;
     scanScheduler =
         parent == null || level == Level.TASK || level == Level.TABLE_COPY
-            ? new ScanScheduler()
+            ? new ScanScheduler(0)
             : parent.scanScheduler;
+  }
+
+  private Scope(Scope region, Slice slice, int readOrder) {
+    this.slice = slice;
+    parent = region;
+    level = Level.SLICE;
+    task = region.task;
+    buckets = region.buckets;
+    ranges = null;
+    rangeIndex = 0;
+    scanScheduler = new ScanScheduler(readOrder);
+  }
+
+  Scope enterRegion() {
+    return new Scope(this, Level.REGION, task, buckets, null, 0);
+  }
+
+  /** Disks serve the slice's scans after those with a lower {@code readOrder}. */
+  Scope enterSlice(Slice newSlice, int readOrder) {
+    return new Scope(this, newSlice, readOrder);
   }
 
   Scope enterTask(int newTask, int[] taskBuckets) {
@@ -97,9 +123,16 @@ final class Scope {
     return ranges == null ? 1 : ranges.rangeCount;
   }
 
+  /** Returns the runs after which an operator has finished. One in a slice never reports that. */
+  int getRunCount() {
+    return slice == null ? getRangeCount() : Integer.MAX_VALUE;
+  }
+
   /** Returns this scope or the enclosing one at {@code targetLevel}. */
   Scope find(Level targetLevel) {
-    if (level == targetLevel) {
+    if (level == targetLevel
+        || level == Level.SLICE
+        || (level == Level.REGION && targetLevel == Level.BUCKET)) {
       return this;
     }
     if (parent == null) {
@@ -114,7 +147,10 @@ final class Scope {
 
   /** Returns a runtime filter, which is empty if its builder gave up. */
   CompletableFuture<Optional<KeyFilter>> getFilter(int filterId) {
-    return filters.computeIfAbsent(filterId, _ -> Wait.BUILD.createFuture());
+    var shared = slice == null ? null : slice.findSharedFilter(filterId);
+    return shared != null
+        ? shared
+        : filters.computeIfAbsent(filterId, _ -> Wait.BUILD.createFuture());
   }
 
   CompletableFuture<BuildSide> getBuild(int joinId) {

@@ -113,6 +113,17 @@ public final class LookupSpec {
         && probeKey.type().equals(buildKey.type());
   }
 
+  /** Returns the probe key that can replace each build key in the outputs of {@code join}. */
+  public static Map<Column, Column> findProbeKeys(Join join) {
+    Map<Column, Column> probeKeys = new HashMap<>();
+    for (JoinKey key : join.keys()) {
+      if (canReplaceBuildKey(join.type(), key.left(), key.right())) {
+        probeKeys.put(key.right(), key.left());
+      }
+    }
+    return probeKeys;
+  }
+
   /** Returns whether a reply omits the rows of the keys that have no match. */
   public static boolean usesSparseReply(double rowBitCount, double matchFraction) {
     return rowBitCount * (1 - matchFraction) >= MIN_SAVED_BIT_COUNT;
@@ -203,12 +214,7 @@ public final class LookupSpec {
   /** The result reads an inner join's build keys from {@code probe}, so that no reply has them. */
   private Join deriveJoin(PlanNode probe, boolean isOwner, Domains domains) {
     List<Column> extraOutputs = isOwner ? List.of(ORIGIN_TASK) : List.of();
-    Map<Column, Column> probeKeys = new HashMap<>();
-    for (JoinKey key : planned.keys()) {
-      if (canReplaceBuildKey(planned.type(), key.left(), key.right())) {
-        probeKeys.put(key.right(), key.left());
-      }
-    }
+    Map<Column, Column> probeKeys = findProbeKeys(planned);
     Domain keyDomain = KeyStripes.getLocalKeyDomain(routing.hash().stripeDomains());
     return new Join(
         planned.id(),

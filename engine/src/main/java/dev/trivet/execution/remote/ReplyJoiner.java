@@ -25,7 +25,7 @@ public final class ReplyJoiner implements BatchSink {
   public ReplyJoiner(LookupSpec spec, BatchSink downstream) {
     this.spec = spec;
     this.downstream = downstream;
-    lookup = new SplitLookup(spec.joinSpec, downstream);
+    lookup = new SplitLookup(spec.joinSpec, null, downstream);
     selector = new MatchSelector(spec.joinSpec);
     unpacker = new PendingRowUnpacker(spec, _ -> true);
     pendingColumnCount = spec.pendingLayout.getPackedTypes().size();

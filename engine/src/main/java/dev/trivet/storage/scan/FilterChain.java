@@ -167,7 +167,7 @@ final class FilterChain {
     for (int i = 0; i < stages.length && count > 0; i++) {
       if (stages[i].suspendedPageCount > 0) {
         stages[i].suspendedPageCount--;
-      } else {
+      } else if (!stages[i].filter.matchesAllRows(stages[i].minimums, stages[i].maximums)) {
         int inputCount = count;
         count = applyStage(stages[i], cursor, inputCount);
         stages[i].recordResult(inputCount, count);

@@ -106,7 +106,9 @@ final class RowGroupPlanner {
   private void startSection(ScanSection section) {
     sectionDeletions = null;
     int startWord = 0;
-    List<RowGroupIndex> indexes = section.index().readRowGroups();
+    ParsedIndexes parsed = section.local() == null ? null : resources.indexes();
+    List<RowGroupIndex> indexes =
+        parsed == null ? section.index().readRowGroups() : parsed.readRowGroups(section.index());
     for (RowGroupIndex index : indexes) {
       RowGroupView rowGroup = new RowGroupView(request.table(), section, index, startWord);
       startWord = rowGroup.getEndWord();

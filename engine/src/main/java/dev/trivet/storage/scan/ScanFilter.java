@@ -20,6 +20,11 @@ public interface ScanFilter {
     return mayMatch(minimums, maximums);
   }
 
+  /** Returns true only if every row passes, in a page with the bounds of {@link #mayMatch}. */
+  default boolean matchesAllRows(long[] minimums, long[] maximums) {
+    return false;
+  }
+
   /**
    * Writes the passing rows to {@code selection} in ascending order and returns their count. The
    * columns of the batch follow {@link #getColumnIndexes}.

@@ -1,5 +1,6 @@
 package dev.trivet.storage.scan;
 
+import dev.trivet.columnar.BatchReader;
 import dev.trivet.plan.Split;
 import java.util.List;
 
@@ -27,7 +28,14 @@ public interface SplitSource {
    * Shows {@code filters} the bounds of the pages of {@code buckets}, and reads those that all of
    * them accept.
    */
-  void visitPages(int[] buckets, List<ScanFilter> filters);
+  default void visitPages(int[] buckets, List<ScanFilter> filters) {
+    try (BatchReader reader = openReader(buckets, filters)) {
+      while (reader.read() != null) {}
+    }
+  }
+
+  /** Returns one reader of the rows of {@code buckets}, which counts none for the plan node. */
+  BatchReader openReader(int[] buckets, List<ScanFilter> filters);
 
   /** Returns whether a filter on the scan's column {@code columnIndex} may exclude whole pages. */
   boolean isClustered(int[] buckets, int columnIndex);

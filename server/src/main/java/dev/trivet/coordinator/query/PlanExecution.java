@@ -1,6 +1,7 @@
 package dev.trivet.coordinator.query;
 
 import dev.trivet.coordinator.membership.WorkerStatus;
+import dev.trivet.execution.slice.SliceRegion;
 import dev.trivet.io.Futures;
 import dev.trivet.node.ExecutionOptions;
 import dev.trivet.node.QueryMessages.AbortAttempt;
@@ -11,6 +12,7 @@ import dev.trivet.node.QueryMessages.RunFragment;
 import dev.trivet.node.QueryMessages.StoredOutput;
 import dev.trivet.node.QueryPriority;
 import dev.trivet.optimizer.OptimizedPlan;
+import dev.trivet.optimizer.PlannerSettings.Optimization;
 import dev.trivet.optimizer.RunState;
 import dev.trivet.optimizer.estimate.Observation;
 import dev.trivet.optimizer.estimate.ProgressExtrapolator;
@@ -200,6 +202,18 @@ final class PlanExecution {
     dropped.clear();
   }
 
+  /** Slices are not yet units of commit, so forced or committed ranges take precedence. */
+  private boolean mayRunInSlices(Fragment fragment, Resources resources) {
+    return !checkpoints.containsKey(fragment.id())
+        && !request.settings().forces(Optimization.CHECKPOINTS)
+        && !SliceRegion.findAll(
+                fragment.root(),
+                resources.tables().find(fragment.root()),
+                scheduler.getLayout(),
+                request.settings().getRuntimeChoices())
+            .isEmpty();
+  }
+
   private @Nullable CheckpointSpec beginCheckpoints(Fragment fragment, List<WorkerStatus> workers) {
     TaskLayout layout = scheduler.getLayout();
     FragmentCheckpoints ranges =
@@ -228,6 +242,7 @@ final class PlanExecution {
     lastAttempt = attempt;
     contactedWorkerIds.addAll(attempt.getWorkerIds());
     boolean isResumed = attempt.getRangeStatistics().resumedFraction() > 0;
+    boolean isSliced = mayRunInSlices(fragment, resources);
     profiler.beginAttempt(attempt);
     // Listed first, so that the next fragment or the restart drops it unless it commits.
     releasedAttemptIds.add(call.attemptId());
@@ -243,8 +258,11 @@ final class PlanExecution {
                   if (!hasLoadDemand && tryRestoreGrant(seconds)) {
                     return optimized;
                   }
-                  // The counters of a resumed attempt lack the committed ranges.
-                  return isResumed ? null : reviseDuringAttempt(fragment, progress, seconds);
+                  // The counters of a resumed attempt lack the committed ranges, and those of a
+                  // sliced one count each page once for each slice.
+                  return isResumed || isSliced
+                      ? null
+                      : reviseDuringAttempt(fragment, progress, seconds);
                 }));
     if (!(outcome instanceof RunOutcome.Succeeded)) {
       return outcome;
@@ -272,7 +290,9 @@ final class PlanExecution {
         fragment.mirrored() && !isLast
             ? scheduler.chooseMirrors(request.snapshot().getPlacement())
             : List.of(),
-        beginCheckpoints(fragment, resources.workers()),
+        mayRunInSlices(fragment, resources)
+            ? null
+            : beginCheckpoints(fragment, resources.workers()),
         isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
         isLast
