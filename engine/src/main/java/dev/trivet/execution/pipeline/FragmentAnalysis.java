@@ -47,7 +47,8 @@ public final class FragmentAnalysis {
   private final @Nullable TopThreshold threshold;
   private final Domains domains = new Domains();
   private final List<ExchangeSpec> exchanges = new ArrayList<>();
-  private final Map<PlanNode, List<ExchangeSpec>> exchangesByNode = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, List<ExchangeSpec>> exchangesByNode =
+      new IdentityHashMap<>();
   private final Map<Integer, JoinSpec> joins = new HashMap<>();
   private final Map<Integer, LookupSpec> lookupsByExchangeId = new HashMap<>();
   private final Map<Integer, Integer> sharerCounts = new HashMap<>();

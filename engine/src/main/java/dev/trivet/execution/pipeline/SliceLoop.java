@@ -46,7 +46,7 @@ final class SliceLoop implements Pipeline {
   final Scope regionScope;
   final int[] slices;
   final Map<Integer, FetchSpec> fetchSpecs;
-  final Map<PlanNode, DenseGroupSpec> groupSpecs;
+  final IdentityHashMap<PlanNode, DenseGroupSpec> groupSpecs;
 
   private final Map<Integer, CompletableFuture<BuildSide>> sharedBuilds = new HashMap<>();
   private final Set<Integer> slicedFilterIds = new HashSet<>();

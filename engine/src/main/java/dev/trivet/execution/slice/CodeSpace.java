@@ -145,7 +145,7 @@ final class CodeSpace {
     for (int row = 0; row < count; row++) {
       int index = localIndexes[row];
       quotients[row] =
-          (blocks[index >>> blockShift] << blockShift) | (index & ((1 << blockShift) - 1));
+          ((long) blocks[index >>> blockShift] << blockShift) | (index & ((1L << blockShift) - 1));
     }
     for (int key : keyOrder) {
       long minimum = domains.get(key).minimum();

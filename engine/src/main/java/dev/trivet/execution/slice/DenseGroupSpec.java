@@ -91,8 +91,8 @@ public final class DenseGroupSpec {
   }
 
   /** Returns the specs of the aggregates of {@code plan} that may be dense, by identity. */
-  public static Map<PlanNode, DenseGroupSpec> findAll(SlicePlan plan, Domains domains) {
-    Map<PlanNode, DenseGroupSpec> specs = new IdentityHashMap<>();
+  public static IdentityHashMap<PlanNode, DenseGroupSpec> findAll(SlicePlan plan, Domains domains) {
+    IdentityHashMap<PlanNode, DenseGroupSpec> specs = new IdentityHashMap<>();
     for (PlanNode node : plan.getSlicedNodes()) {
       if (node instanceof Aggregate aggregate
           && !aggregate.partial()

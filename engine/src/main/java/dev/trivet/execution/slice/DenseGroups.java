@@ -96,7 +96,7 @@ public final class DenseGroups {
   /** Returns whether all tasks have the memory for their arrays. If not, none holds any. */
   public boolean voteOnStart() {
     long bytes =
-        localCodeCount * (1L + 2 * Long.BYTES * spec.mergeCalls.size())
+        localCodeCount * (1 + 2L * Long.BYTES * spec.mergeCalls.size())
             + CodeSet.getRetainedBytes(space);
     long[] vote = {memory.tryResize(bytes) ? 1 : 0};
     if (peers.reduceValues(getTag(Tag.VOTE), vote, Math::min)[0] == 0) {

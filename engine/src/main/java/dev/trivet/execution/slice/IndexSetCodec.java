@@ -26,10 +26,14 @@ final class IndexSetCodec {
     }
     int maxGapBytes = count + words.length * Long.SIZE / ESCAPE;
     if (maxGapBytes >= words.length * Long.BYTES) {
-      ByteBuffer output =
-          allocate(words.length * Long.BYTES + extraBytes).putInt(count).putInt(BITMAP);
-      output.asLongBuffer().put(words);
-      return output.array();
+      byte[] bytes = new byte[HEADER_BYTES + words.length * Long.BYTES + extraBytes];
+      ByteBuffer.wrap(bytes)
+          .order(ByteOrder.LITTLE_ENDIAN)
+          .putInt(count)
+          .putInt(BITMAP)
+          .asLongBuffer()
+          .put(words);
+      return bytes;
     }
     listBits(words, words.length, count);
     byte[] gaps = new byte[maxGapBytes];
