@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class Attempt {
   private final ExchangeOptions options;
   private final IoAccount account;
   private final OversizedBlocks oversizedBlocks;
+  private final QueueMemory queueMemory;
   private final List<String> workerIds;
   private final int[] taskWorkers;
   private final int localWorker;
@@ -53,14 +55,15 @@ final class Attempt {
       Budgets budgets,
       ExchangeOptions options,
       IoAccount account,
-      ExchangeMemory memory) {
+      Supplier<? extends ExchangeMemory> reservations) {
     this.transport = transport;
     this.id = id;
     this.layout = layout;
     this.budgets = budgets;
     this.options = options;
     this.account = account;
-    oversizedBlocks = new OversizedBlocks(memory, this::fail);
+    oversizedBlocks = new OversizedBlocks(reservations.get(), this::fail);
+    queueMemory = new QueueMemory(reservations.get(), options.maxQueueBytes());
     Map<String, Integer> workers = new LinkedHashMap<>();
     taskWorkers = new int[layout.getTaskCount()];
     for (int task = 0; task < taskWorkers.length; task++) {
@@ -81,6 +84,10 @@ final class Attempt {
 
   OversizedBlocks getOversizedBlocks() {
     return oversizedBlocks;
+  }
+
+  QueueMemory getQueueMemory() {
+    return queueMemory;
   }
 
   Budgets getBudgets() {

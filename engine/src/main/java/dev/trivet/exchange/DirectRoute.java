@@ -44,10 +44,13 @@ final class DirectRoute implements Channel {
     }
 
     void sendBlock(int target, byte[] block, boolean isLast) {
-      sendMessage(
-          target,
-          block,
-          isLast && openLaneCount.get() == 1 ? Header.NO_CREDIT : windows.getCreditBatchSize());
+      if (!isLast && attempt.getOptions().prefersReceivers()) {
+        inboxes.values().forEach(inbox -> inbox.awaitBacklog(maxBacklogBytes, backlogSignal));
+      }
+      // Queued blocks need the credits of this one.
+      boolean endsStream =
+          isLast && openLaneCount.get() == 1 && !queues.hasBlocks(getStreamIndex(task, target));
+      sendMessage(target, block, endsStream ? Header.NO_CREDIT : windows.getCreditBatchSize());
     }
 
     /**
@@ -65,15 +68,26 @@ final class DirectRoute implements Channel {
     }
 
     private void sendMessage(int target, byte[] block, int creditBatchSize) {
-      int streamIndex = getStreamIndex(task, target);
-      signal.await(
-          attempt.getCreditWait(target),
-          () -> (admission = windows.admitBlock(streamIndex, block.length)) != Admission.BLOCKED);
       sentCounts[target]++;
       sentCounts[targetCount] =
           Math.min(sentCounts[targetCount] + block.length, BufferBudget.RESERVE_BYTES + 1);
-      Messenger.Stream stream = new Messenger.Stream(channelId, task, target);
-      if (admission == Admission.UNCOVERED) {
+      boolean mayQueue =
+          !attempt.isLocalTask(target) && creditBatchSize == windows.getCreditBatchSize();
+      admitAndSend(getStreamIndex(task, target), block, creditBatchSize, mayQueue);
+    }
+
+    private void admitAndSend(
+        int streamIndex, byte[] block, int creditBatchSize, boolean mayQueue) {
+      Messenger.Stream stream = getStream(streamIndex);
+      int target = stream.target();
+      signal.await(
+          attempt.getCreditWait(target),
+          () ->
+              (admission = windows.admitBlock(streamIndex, block.length)) != Admission.BLOCKED
+                  || (mayQueue && queues.tryAddBlock(streamIndex, block)));
+      if (admission == Admission.BLOCKED) {
+        sendQueuedBlocks(streamIndex); // The last credit may have arrived before the block.
+      } else if (admission == Admission.UNCOVERED) {
         sendWithGrant(stream, block);
       } else if (attempt.isLocalTask(target)) {
         getInbox(target).add(block, () -> windows.addCredit(streamIndex, block.length));
@@ -83,9 +97,21 @@ final class DirectRoute implements Channel {
     }
 
     void finish() {
+      if (openLaneCount.decrementAndGet() == 0) {
+        flushQueues();
+      }
       windows.confirmBlockBytes(writer, 0);
-      openLaneCount.decrementAndGet();
       endReduction.addCounts(sentCounts);
+    }
+
+    /** Credits drain the other queues meanwhile, but for the blocks that need a grant. */
+    private void flushQueues() {
+      for (int index = 0; index < attempt.getLocalTasks().length * targetCount; index++) {
+        for (byte[] block; (block = queues.takeBlock(index)) != null; ) {
+          admitAndSend(index, block, windows.getCreditBatchSize(), /* mayQueue= */ false);
+        }
+      }
+      attempt.getQueueMemory().trimReservation();
     }
 
     private void sendWithGrant(Messenger.Stream stream, byte[] block) {
@@ -116,6 +142,12 @@ final class DirectRoute implements Channel {
   private final Map<Integer, Inbox> inboxes;
   private final Signal signal;
   private final StreamWindows windows;
+  private final SendQueues queues;
+
+  /** With more in an inbox, the worker's senders leave its cores to the receivers. */
+  private final long maxBacklogBytes;
+
+  private final Signal backlogSignal;
   private final ReceiveReserve reserve = new ReceiveReserve();
   private final LaneOutput[] outputs;
   private final AtomicInteger openLaneCount;
@@ -147,6 +179,9 @@ final class DirectRoute implements Channel {
     windows =
         new StreamWindows(
             attempt, signal, inboundStreamCount, localTasks.length * targetCount, outputs.length);
+    queues = new SendQueues(windows, attempt.getQueueMemory());
+    backlogSignal = attempt.createSignal();
+    maxBacklogBytes = 2L * attempt.getLaneCount() * BlockWriter.MAX_BLOCK_BYTES;
     endReduction =
         new CountReduction(
             attempt,
@@ -181,6 +216,7 @@ final class DirectRoute implements Channel {
   @Override
   public void onCredit(int source, int target, int bytes) {
     windows.addCredit(getStreamIndex(source, target), bytes);
+    sendQueuedBlocks(getStreamIndex(source, target));
   }
 
   /** Call when one of the inboxes has ended. */
@@ -195,6 +231,19 @@ final class DirectRoute implements Channel {
 
   boolean isComplete() {
     return released && hasReceivedAll();
+  }
+
+  private void sendQueuedBlocks(int streamIndex) {
+    for (byte[] block; (block = queues.takeAdmittedBlock(streamIndex)) != null; ) {
+      Messenger.Stream stream = getStream(streamIndex);
+      int worker = attempt.getTaskWorker(stream.target());
+      messenger.sendRows(worker, stream, 0, windows.getCreditBatchSize(), block);
+    }
+  }
+
+  private Messenger.Stream getStream(int streamIndex) {
+    int task = attempt.getLocalTasks()[streamIndex / targetCount];
+    return new Messenger.Stream(channelId, task, streamIndex % targetCount);
   }
 
   private void releaseWindows() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's end of all exchanges: routes each incoming message to its fragment attempt. */
@@ -58,7 +59,7 @@ public final class ExchangeService {
    * Opens this worker's part of a fragment's exchanges. Every worker of {@code layout} must do so.
    *
    * @param attemptId unique in the cluster for this run of this fragment
-   * @param memory covers the queued oversized rows, until the exchanges are closed
+   * @param reservations cover the queued blocks, until the exchanges are closed
    */
   public FragmentExchanges open(
       long attemptId,
@@ -66,8 +67,9 @@ public final class ExchangeService {
       List<ExchangeSpec> specs,
       ExchangeOptions options,
       IoAccount account,
-      ExchangeMemory memory) {
-    Attempt attempt = new Attempt(transport, attemptId, layout, budgets, options, account, memory);
+      Supplier<? extends ExchangeMemory> reservations) {
+    Attempt attempt =
+        new Attempt(transport, attemptId, layout, budgets, options, account, reservations);
     FragmentExchanges exchanges =
         new FragmentExchanges(attempt, specs, () -> closeAttempt(attemptId));
     EarlyArrivals arrivals;

@@ -94,6 +94,7 @@ public final class FragmentExchanges implements AutoCloseable {
     attempt.fail(new TrivetException(SqlState.QUERY_CANCELED, "the fragment was aborted"));
     attempt.closeLeases();
     attempt.getOversizedBlocks().close();
+    attempt.getQueueMemory().close();
   }
 
   IoAccount getAccount() {

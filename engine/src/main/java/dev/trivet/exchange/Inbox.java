@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
   private record Entry(byte[] payload, Runnable onRelease) {}
 
+  private record BacklogWatch(long maxBytes, Signal signal) {}
+
   /** About a batch of rows, which a reader collects anyway before it returns any. */
   private static final int MAX_UNANNOUNCED_BYTES = 32 << 10;
 
@@ -19,6 +21,7 @@ final class Inbox {
   private long addedCount;
   private long totalCount;
   private long queuedBytes;
+  private @Nullable BacklogWatch backlogWatch;
   private int openSourceCount;
   private volatile boolean discarding;
 
@@ -90,6 +93,21 @@ final class Inbox {
     }
   }
 
+  /**
+   * Waits until at most {@code maxBytes} are queued, which must be more than a batch. All callers
+   * pass the same arguments.
+   */
+  void awaitBacklog(long maxBytes, Signal backlogSignal) {
+    backlogSignal.await(Wait.LOCAL_THREAD, () -> checkBacklog(maxBytes, backlogSignal));
+  }
+
+  private synchronized boolean checkBacklog(long maxBytes, Signal backlogSignal) {
+    if (queuedBytes > maxBytes) {
+      backlogWatch = new BacklogWatch(maxBytes, backlogSignal);
+    }
+    return queuedBytes <= maxBytes;
+  }
+
   boolean isDiscarding() {
     return discarding;
   }
@@ -119,6 +137,10 @@ final class Inbox {
     synchronized (this) {
       entry = entries.poll();
       queuedBytes -= entry == null ? 0 : entry.payload.length;
+      if (backlogWatch != null && queuedBytes <= backlogWatch.maxBytes) {
+        backlogWatch.signal.wakeAll();
+        backlogWatch = null;
+      }
     }
     if (entry != null) {
       entry.onRelease.run();

@@ -32,7 +32,7 @@ public final class RequestExchange {
   /** The answer to the request with {@code id}. */
   public record Reply(int id, byte[] payload) {}
 
-  private record RequestQueue(Queue<Request> requests, Signal signal) {}
+  private record RequestQueue(Queue<Request> requests, Signal signal, Signal idleSignal) {}
 
   private final Attempt attempt;
   private final Messenger messenger;
@@ -53,7 +53,12 @@ public final class RequestExchange {
     signal = attempt.createSignal();
     queues =
         Arrays.stream(attempt.getLocalTasks())
-            .mapToObj(_ -> new RequestQueue(new ConcurrentLinkedQueue<>(), attempt.createSignal()))
+            .mapToObj(
+                _ ->
+                    new RequestQueue(
+                        new ConcurrentLinkedQueue<>(),
+                        attempt.createSignal(),
+                        attempt.createSignal()))
             .toList();
     int worker = attempt.getLocalWorker();
     voteReduction =
@@ -95,6 +100,8 @@ public final class RequestExchange {
       Request request = queue.requests.poll();
       if (!queue.requests.isEmpty()) {
         queue.signal.wakeFirst();
+      } else {
+        queue.idleSignal.wakeAll();
       }
       if (request != null || hasEnded) {
         return request;
@@ -224,6 +231,15 @@ public final class RequestExchange {
         messenger.sendRows(attempt.getTaskWorker(task), stream, id, Header.NO_CREDIT, payload);
       }
       return id;
+    }
+
+    /** Leaves the cores to this worker's servers while requests wait for them. */
+    public void yieldToServers() {
+      if (attempt.getOptions().prefersReceivers()) {
+        for (RequestQueue queue : queues) {
+          queue.idleSignal.await(Wait.LOCAL_THREAD, queue.requests::isEmpty);
+        }
+      }
     }
 
     public boolean hasReply() {

@@ -270,6 +270,12 @@ public final class MemoryPool {
     }
 
     @Override
+    public boolean tryResizeWithoutPreemption(long newBytes) {
+      return resizeWithin(
+          newBytes, spillableLimitBytes, root.spillableLimitBytes - root.awaitedBytes.get());
+    }
+
+    @Override
     public boolean tryResizeWorkingSet(long newBytes) {
       long maxBytes = limitBytes - getSmallQueryBytes();
       return resizeWithin(newBytes, maxBytes, maxBytes);

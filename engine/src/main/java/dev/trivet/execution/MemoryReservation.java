@@ -7,6 +7,11 @@ public interface MemoryReservation extends ExchangeMemory {
   /** Sets the size if the query's grant allows it. On false, the operator must spill or flush. */
   boolean tryResize(long bytes);
 
+  @Override
+  default boolean tryResizeWithoutPreemption(long bytes) {
+    return tryResize(bytes);
+  }
+
   /**
    * Sets the size of a working set that cannot spill, using the pool's headroom if necessary.
    *

@@ -99,6 +99,11 @@ public record Sizing(long memoryBytes, int laneCount) {
     return Integer.highestOneBit(Math.clamp(memoryBytes / 32, 8 << 20, 32 << 20));
   }
 
+  /** Returns the part of a query's grant for the blocks that wait for a slow receiver. */
+  public static long getSendQueueBytes(long grantBytes) {
+    return grantBytes / 32;
+  }
+
   /** Returns the stored rows of a split, which the lanes scan and join in about 0.1 s. */
   public static long getSplitRowCount(int laneCount) {
     return 1_000_000L * laneCount;

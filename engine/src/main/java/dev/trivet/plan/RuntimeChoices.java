@@ -18,7 +18,9 @@ public record RuntimeChoices(Set<Choice> disabled, Set<Choice> forced) {
     COMPACT_TABLES,
     LOOKUP_CHAINS,
     PAYLOAD_DICTIONARIES,
-    SHARED_READS;
+    SHARED_READS,
+    SEND_QUEUES,
+    RECEIVER_PRIORITY;
 
     /** Returns this choice's bit of {@link OperatorMetric#CHOICE_FLAGS}. */
     public long getFlag() {

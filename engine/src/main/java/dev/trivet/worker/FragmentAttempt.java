@@ -22,6 +22,7 @@ import dev.trivet.execution.pipeline.FragmentTables;
 import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
+import dev.trivet.io.Sizing;
 import dev.trivet.node.PeerDiskFailure;
 import dev.trivet.node.QueryMessages.CheckpointSpec;
 import dev.trivet.node.QueryMessages.Completed;
@@ -33,6 +34,8 @@ import dev.trivet.plan.Column;
 import dev.trivet.plan.FragmentSize;
 import dev.trivet.plan.PlanNode.ReadOutput;
 import dev.trivet.plan.ReplicaShare;
+import dev.trivet.plan.RuntimeChoices;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import dev.trivet.storage.scan.SharedReads;
 import java.util.Collections;
 import java.util.List;
@@ -82,6 +85,7 @@ final class FragmentAttempt implements FragmentInputs {
     checkpoints = spec == null ? null : new AttemptCheckpoints(this, spec, retainedTables);
     grant = worker.createGrant(query, request.options().getGrantBytes(), account);
     monitoring = new AttemptMonitoring(worker, analysis, account, grant);
+    RuntimeChoices choices = request.options().choices();
     exchanges =
         worker.exchanges.open(
             request.attemptId(),
@@ -91,9 +95,13 @@ final class FragmentAttempt implements FragmentInputs {
                 batchRowCount,
                 request.options().minDirectBlockBytes(),
                 request.compressesExchanges(),
-                laneCount),
+                laneCount,
+                choices.allows(Choice.SEND_QUEUES)
+                    ? Sizing.getSendQueueBytes(grant.getLimitBytes())
+                    : 0,
+                choices.allows(Choice.RECEIVER_PRIORITY)),
             account,
-            grant.createReservation());
+            grant::createReservation);
   }
 
   Completed run(CompletableFuture<Void> end) {

@@ -161,7 +161,7 @@ class ExchangeBudgetTest {
     }
   }
 
-  private static ExchangeSpec createPairSpec(int id, int keyIndex) {
+  static ExchangeSpec createPairSpec(int id, int keyIndex) {
     return new ExchangeSpec(
         id,
         Collections.nCopies(2, new Field(DataType.BIGINT, Domain.ANY.withNullable(false))),
@@ -169,7 +169,7 @@ class ExchangeBudgetTest {
         new int[] {keyIndex});
   }
 
-  private static List<Batch> generateRandomPairs(int seed, int rowCount) {
+  static List<Batch> generateRandomPairs(int seed, int rowCount) {
     Random random = new Random(seed);
     return Stream.generate(
             () ->

@@ -34,6 +34,7 @@ final class ExchangeCluster implements AutoCloseable {
   private final int tasksPerWorker;
   private long attemptId;
   private int maxLaneCount = 3;
+  private long maxQueueBytes = 20_000;
   private boolean compressesBlocks;
   private int minDirectBlockBytes = 500;
 
@@ -72,6 +73,10 @@ final class ExchangeCluster implements AutoCloseable {
     services.forEach(service -> service.setWindowBudgetBytes(bytes));
   }
 
+  void setMaxQueueBytes(long bytes) {
+    maxQueueBytes = bytes;
+  }
+
   void enableCompression() {
     compressesBlocks = true;
   }
@@ -108,9 +113,14 @@ final class ExchangeCluster implements AutoCloseable {
             layout,
             specs,
             new ExchangeOptions(
-                BATCH_ROW_COUNT, minDirectBlockBytes, compressesBlocks, getLaneCount(worker)),
+                BATCH_ROW_COUNT,
+                minDirectBlockBytes,
+                compressesBlocks,
+                getLaneCount(worker),
+                maxQueueBytes,
+                /* prefersReceivers= */ true),
             new IoAccount(),
-            pools.get(worker).createReservation());
+            pools.get(worker)::createReservation);
   }
 
   /** Sends each task's input through all exchanges. Returns the rows that each task ends with. */

@@ -183,6 +183,10 @@ public record PlannerSettings(
     PAYLOAD_DICTIONARIES,
     /** Reading the chunks that several scans of a fragment need from the disks once. */
     SHARED_READS,
+    /** Queueing the rows and lookups for a slow worker on their senders, which then continue. */
+    SEND_QUEUES,
+    /** Processing received rows and lookups before the worker's own scans. */
+    RECEIVER_PRIORITY,
     /** Buffering the input of an aggregate or window, to process it in cache-sized partitions. */
     RADIX_PARTITIONS,
     /** Computing a window's aggregates of whole partitions without a sort. */

@@ -14,6 +14,7 @@ import dev.trivet.exchange.BlockPartitions;
 import dev.trivet.exchange.RequestExchange;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.OperatorContext;
+import dev.trivet.plan.RuntimeChoices.Choice;
 import dev.trivet.plan.TaskLayout;
 import java.util.HashMap;
 import java.util.Map;
@@ -50,6 +51,7 @@ public final class LookupSender implements BatchSink {
   private final LookupSpec spec;
   private final Lane lane;
   private final int taskCount;
+  private final int maxOpenRequestCount;
   private final @Nullable KeyStripes stripes;
   private final RequestExchange.Client client;
   private final OperatorContext context;
@@ -81,6 +83,11 @@ public final class LookupSender implements BatchSink {
     this.context = context;
     this.downstream = downstream;
     taskCount = lane.layout.getTaskCount();
+    // Memory bounds the open requests. Under a limited sort, early replies raise the threshold.
+    maxOpenRequestCount =
+        limit == null && context.getChoices().allows(Choice.SEND_QUEUES)
+            ? Integer.MAX_VALUE
+            : taskCount;
     stripes =
         spec.isStriped()
             ? spec.createStripes(spec.getRoutingIndexes(), lane.layout, lane.task)
@@ -118,6 +125,7 @@ public final class LookupSender implements BatchSink {
     if (owners.length < batch.rowCount()) {
       owners = new int[Math.max(batch.rowCount(), 2 * owners.length)];
     }
+    client.yieldToServers();
     pendingRows.appendRows(packRows(locateRows(batch)), owners);
     int maxKeyCount = LookupSpec.getMaxRequestKeyCount(context.getBatchRowCount());
     for (int owner = 0; owner < taskCount; owner++) {
@@ -131,7 +139,7 @@ public final class LookupSender implements BatchSink {
         sendRequest(owner);
       }
     }
-    while (client.hasReply() || openRequests.size() > taskCount) {
+    while (client.hasReply() || openRequests.size() > maxOpenRequestCount) {
       emitReply();
     }
     reserveMemory();
