@@ -229,6 +229,11 @@ final class DirectRoute implements Channel {
     }
   }
 
+  /** Returns whether blocks of {@code task} wait for credits of {@code target}. */
+  boolean isBehind(int task, int target) {
+    return queues.hasBlocks(getStreamIndex(task, target));
+  }
+
   boolean isComplete() {
     return released && hasReceivedAll();
   }

@@ -19,7 +19,18 @@ public record ExchangeSpec(
     Routing routing,
     int[] keyIndexes,
     int sharerCount,
-    WorkMeter meter) {
+    WorkMeter meter,
+    SecondOwners.Role secondOwnerRole) {
+  public ExchangeSpec(
+      int id,
+      List<Field> fields,
+      Routing routing,
+      int[] keyIndexes,
+      int sharerCount,
+      WorkMeter meter) {
+    this(id, fields, routing, keyIndexes, sharerCount, meter, SecondOwners.Role.NONE);
+  }
+
   public ExchangeSpec(int id, List<Field> fields, Routing routing, int[] keyIndexes) {
     this(id, fields, routing, keyIndexes, 0, WorkMeter.NONE);
   }

@@ -270,7 +270,14 @@ final class PartitionedExchange implements Exchange {
     Sender.Partitioning partitioning =
         spec.routing() instanceof Routing.Hash hash
             ? new Sender.Partitioning(
-                new Router(spec, hash, attempt.getLayout(), task), targetCount, task)
+                new Router(spec, hash, attempt.getLayout(), task),
+                targetCount,
+                task,
+                spec.secondOwnerRole(),
+                target ->
+                    spec.secondOwnerRole() == SecondOwners.Role.FORCED_PROBE
+                        ? (task + target) % 2 == 0
+                        : directRoute.isBehind(task, target))
             : null;
     LaneOutput output = new LaneOutput(task, lane);
     int origin = task + lane * targetCount / attempt.getLaneCount();

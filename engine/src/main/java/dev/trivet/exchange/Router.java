@@ -26,6 +26,7 @@ final class Router {
 
   private int[] hotRows = new int[0];
   private int hotRowCount;
+  private long[] lastHashes = new long[0];
 
   Router(ExchangeSpec spec, Routing.Hash routing, TaskLayout layout, int localTask) {
     this.routing = routing;
@@ -87,12 +88,18 @@ final class Router {
     return routing.replicateHotKeys() ? hotRowCount : 0;
   }
 
+  /** Returns the key hashes of the last batch, unless it was routed by stripes or task. */
+  long[] getHashes() {
+    return lastHashes;
+  }
+
   int[] getReplicatedRows() {
     return hotRows;
   }
 
   private void routeByHash(Batch batch, int[] targets) {
     long[] hashes = hasher.hash(batch);
+    lastHashes = hashes;
     lookUpTasks(hashes, bucketTasks, targets, batch.rowCount());
     hotRowCount = 0;
     if (hotHashes.length > 0) {

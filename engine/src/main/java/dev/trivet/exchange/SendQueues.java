@@ -2,9 +2,9 @@ package dev.trivet.exchange;
 
 import dev.trivet.exchange.StreamWindows.Admission;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ final class SendQueues {
   private final QueueMemory memory;
 
   /** By stream index. No queue is empty. */
-  private final Map<Integer, Queue<byte[]>> queues = new HashMap<>();
+  private final Map<Integer, Queue<byte[]>> queues = new ConcurrentHashMap<>();
 
   SendQueues(StreamWindows windows, QueueMemory memory) {
     this.windows = windows;
@@ -54,7 +54,7 @@ final class SendQueues {
     return block;
   }
 
-  synchronized boolean hasBlocks(int stream) {
+  boolean hasBlocks(int stream) {
     return queues.containsKey(stream);
   }
 }

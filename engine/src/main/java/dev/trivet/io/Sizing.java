@@ -104,9 +104,12 @@ public record Sizing(long memoryBytes, int laneCount) {
     return grantBytes / 32;
   }
 
-  /** Returns the stored rows of a split, which the lanes scan and join in about 0.1 s. */
-  public static long getSplitRowCount(int laneCount) {
-    return 1_000_000L * laneCount;
+  /**
+   * Returns the stored rows of a split: what the lanes scan and join in about 0.1 s, but no more
+   * than leaves 32 splits to a task with {@code taskRowCount} rows.
+   */
+  public static long getSplitRowCount(int laneCount, long taskRowCount) {
+    return Math.clamp(taskRowCount / 32, 1, 1_000_000L * laneCount);
   }
 
   /** Returns the part of the pool for a worker's copies of small tables. */

@@ -5,7 +5,10 @@ import dev.trivet.columnar.DataType;
 import dev.trivet.columnar.ErrorDetail;
 import dev.trivet.columnar.MultisetHash;
 import dev.trivet.columnar.SqlState;
+import dev.trivet.execution.pipeline.SplitPeers.PlacedSplit;
+import dev.trivet.execution.pipeline.SplitPeers.QueueId;
 import dev.trivet.execution.pipeline.TopThreshold;
+import dev.trivet.execution.schedule.Backlog;
 import dev.trivet.export.ExportTarget;
 import dev.trivet.export.ExportedFiles;
 import dev.trivet.io.message.Deduplicator;
@@ -13,6 +16,7 @@ import dev.trivet.io.message.MessageId;
 import dev.trivet.io.message.Request;
 import dev.trivet.plan.Fragment;
 import dev.trivet.plan.FragmentProgress;
+import dev.trivet.plan.MovableWork;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.plan.WorkerReport;
@@ -55,6 +59,7 @@ public final class QueryMessages {
       Map<Integer, StoredOutput> inputs,
       List<String> mirrorNodeIds,
       @Nullable CheckpointSpec checkpoints,
+      MovableWork movableWork,
       int firstBlockRowCount,
       boolean isResult,
       boolean compressesResult,
@@ -139,6 +144,17 @@ public final class QueryMessages {
   @MessageId("query.report_lost_peer")
   public record ReportLostPeer(long attemptId, String nodeId, String peerId, String message)
       implements Request<Void> {}
+
+  /** Asks a worker for the unstarted splits of one of its tasks. */
+  @MessageId("query.get_backlog")
+  public record GetBacklog(long queryId, long attemptId, QueueId queueId)
+      implements Request<Backlog> {}
+
+  /** Takes unstarted splits of a task. The sender must run them, or fail the attempt. */
+  @MessageId("query.steal_splits")
+  public record StealSplits(
+      long queryId, long attemptId, QueueId queueId, int thiefTask, Backlog thief)
+      implements Request<List<PlacedSplit>> {}
 
   /** Asks for the progress of an attempt. It fails until the worker has started the attempt. */
   @MessageId("query.get_progress")

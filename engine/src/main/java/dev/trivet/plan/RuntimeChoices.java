@@ -20,7 +20,8 @@ public record RuntimeChoices(Set<Choice> disabled, Set<Choice> forced) {
     PAYLOAD_DICTIONARIES,
     SHARED_READS,
     SEND_QUEUES,
-    RECEIVER_PRIORITY;
+    RECEIVER_PRIORITY,
+    WORK_STEALING;
 
     /** Returns this choice's bit of {@link OperatorMetric#CHOICE_FLAGS}. */
     public long getFlag() {

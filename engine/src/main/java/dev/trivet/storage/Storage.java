@@ -139,7 +139,8 @@ public final class Storage implements AutoCloseable {
       historyFile.requireConfirmation();
     }
     staging = new StagingArea(diskSet, memory, loadAccount);
-    ReplicaReader replicas = new ReplicaReader(transport, store, historyFile, sizing);
+    ReplicaReader replicas =
+        new ReplicaReader(transport, store, cache::peekBlocks, historyFile, sizing);
     scanResources =
         new ScanResources(
             store, disks, replicas, cache, new ScanBuffers(sizing), new SharedDeletions(sizing), 0);
@@ -288,6 +289,10 @@ public final class Storage implements AutoCloseable {
   /** See {@link ColumnClustering#isClustered}. */
   public boolean isClustered(TableVersion table, int[] buckets, int column, Domain domain) {
     return ColumnClustering.isClustered(scanResources.store(), table, buckets, column, domain);
+  }
+
+  public boolean hasMostlyCacheHits() {
+    return scanResources.cache().getRatios().hitRatio() > 0.5;
   }
 
   public boolean hasRecentCacheMisses() {

@@ -20,6 +20,7 @@ import dev.trivet.execution.pipeline.FragmentExecutor;
 import dev.trivet.execution.pipeline.FragmentInputs;
 import dev.trivet.execution.pipeline.FragmentTables;
 import dev.trivet.execution.pipeline.LaneSinks;
+import dev.trivet.execution.pipeline.SplitPeers;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
@@ -77,7 +78,9 @@ final class FragmentAttempt implements FragmentInputs {
     laneCount = worker.sizing.laneCount();
     replicaShares = request.layout().findReplicaShares(worker.transport.getNodeId());
     CheckpointSpec spec = request.checkpoints();
-    analysis = new FragmentAnalysis(request.fragment(), spec == null ? null : spec.ranges());
+    analysis =
+        new FragmentAnalysis(
+            request.fragment(), spec == null ? null : spec.ranges(), request.movableWork());
     account = query.createAccount(request.attemptId(), request.priority());
     tableCopies = new TableCopies(worker, request, query.coordinatorId, account);
     query.getTableCopies(request.attemptId()).complete(tableCopies);
@@ -144,6 +147,7 @@ final class FragmentAttempt implements FragmentInputs {
       }
       throw e;
     } finally {
+      query.closeSplitQueues(request.attemptId());
       worker.preemptor.removeAttempt(grant);
       worker.transport.removeAccount(account);
     }
@@ -169,6 +173,11 @@ final class FragmentAttempt implements FragmentInputs {
   public List<BatchReader> openOutput(ReadOutput node, int task) {
     StoredOutput output = requireNonNull(request.inputs().get(node.fragmentId()));
     return openStoredOutput(output, task, Column.getTypes(node.outputs()));
+  }
+
+  @Override
+  public SplitPeers getSplitPeers() {
+    return new AttemptSplitPeers(worker, query, request);
   }
 
   @Override

@@ -7,6 +7,9 @@ import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.pipeline.BroadcastLimitException;
+import dev.trivet.execution.pipeline.SplitPeers.QueueId;
+import dev.trivet.execution.pipeline.SplitPeers.SharedQueue;
+import dev.trivet.execution.schedule.Backlog;
 import dev.trivet.io.Clock;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
@@ -25,6 +28,7 @@ import dev.trivet.node.QueryMessages.EndQuery;
 import dev.trivet.node.QueryMessages.ExportOutput;
 import dev.trivet.node.QueryMessages.Failed;
 import dev.trivet.node.QueryMessages.FragmentOutcome;
+import dev.trivet.node.QueryMessages.GetBacklog;
 import dev.trivet.node.QueryMessages.GetProgress;
 import dev.trivet.node.QueryMessages.GetReport;
 import dev.trivet.node.QueryMessages.LoadOutput;
@@ -38,9 +42,11 @@ import dev.trivet.node.QueryMessages.ReadFromReplicas;
 import dev.trivet.node.QueryMessages.ReadTableCopy;
 import dev.trivet.node.QueryMessages.ReportLostPeer;
 import dev.trivet.node.QueryMessages.RunFragment;
+import dev.trivet.node.QueryMessages.StealSplits;
 import dev.trivet.node.RateService;
 import dev.trivet.storage.Storage;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -120,6 +126,18 @@ public final class FragmentService implements AutoCloseable {
     transport.registerOnEventLoop(
         GetReport.class,
         request -> queries.get(request.queryId()).getMonitoring(request.attemptId()).getReport());
+    transport.registerOnEventLoop(
+        GetBacklog.class,
+        request ->
+            findSplitQueue(request.queryId(), request.attemptId(), request.queueId())
+                .map(SharedQueue::getBacklog)
+                .orElse(Backlog.UNKNOWN));
+    transport.registerOnEventLoop(
+        StealSplits.class,
+        request ->
+            findSplitQueue(request.queryId(), request.attemptId(), request.queueId())
+                .orElse(SharedQueue.EMPTY)
+                .grantSplits(request.thiefTask(), request.thief()));
     transport.registerAction(
         RaiseThreshold.class,
         request ->
@@ -153,6 +171,10 @@ public final class FragmentService implements AutoCloseable {
         missingBytes ->
             queries.tryEvictOutputs(query, missingBytes, account)
                 || preemptor.tryPreemptFor(query.getPriority()));
+  }
+
+  private Optional<SharedQueue> findSplitQueue(long queryId, long attemptId, QueueId id) {
+    return queries.find(queryId).flatMap(query -> query.findSplitQueue(attemptId, id));
   }
 
   private FragmentOutcome runFragment(Call<RunFragment> call) {

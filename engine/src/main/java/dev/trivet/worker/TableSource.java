@@ -11,6 +11,7 @@ import dev.trivet.storage.scan.ReadAhead;
 import dev.trivet.storage.scan.ScanCounters;
 import dev.trivet.storage.scan.ScanFilter;
 import dev.trivet.storage.scan.ScanRequest;
+import dev.trivet.storage.scan.SplitAccess;
 import dev.trivet.storage.scan.SplitScan;
 import dev.trivet.storage.scan.SplitSource;
 import dev.trivet.storage.table.TableVersion;
@@ -39,14 +40,21 @@ final class TableSource implements SplitSource {
   }
 
   @Override
+  public long getStoredRowCount() {
+    return table.getStoredRowCount();
+  }
+
+  @Override
   public List<Split> listSplits(int[] buckets, long targetRowCount) {
     return List.copyOf(storage.listSplits(table, buckets, targetRowCount));
   }
 
   @Override
-  public SplitScan planScan(List<Split> splits, List<ScanFilter> filters, int readOrder) {
+  public SplitScan planScan(
+      List<Split> splits, List<ScanFilter> filters, int readOrder, SplitAccess access) {
     return storage.planScan(
-        createRequest(splits.stream().map(TableSplit.class::cast).toList(), filters, readOrder),
+        createRequest(
+            splits.stream().map(TableSplit.class::cast).toList(), filters, readOrder, access),
         attempt.laneCount,
         readAhead,
         tables.profiler().getScanCounters(scan),
@@ -60,7 +68,8 @@ final class TableSource implements SplitSource {
 
   @Override
   public void visitPages(int[] buckets, List<ScanFilter> filters) {
-    ScanRequest request = createRequest(List.of(new TableSplit(buckets)), filters, 0);
+    ScanRequest request =
+        createRequest(List.of(new TableSplit(buckets)), filters, 0, SplitAccess.FIXED);
     SplitScan pages = storage.startScan(request, 1, new ScanCounters(), tables.diskLag());
     try (BatchReader reader = pages.openReaders(List.of(filters)).getFirst()) {
       while (reader.read() != null) {}
@@ -74,7 +83,7 @@ final class TableSource implements SplitSource {
   }
 
   private ScanRequest createRequest(
-      List<TableSplit> splits, List<ScanFilter> filters, int readOrder) {
+      List<TableSplit> splits, List<ScanFilter> filters, int readOrder, SplitAccess access) {
     int[] storageIndexes = new int[scan.columns().size()];
     Column[] columns = new Column[storageIndexes.length];
     for (int index = 0; index < columns.length; index++) {
@@ -88,9 +97,11 @@ final class TableSource implements SplitSource {
         filters,
         Column.findIndexes(scan.outputs(), List.of(columns)),
         tables.batchRowCount(),
-        attempt.request.options().usesBufferCache(),
+        // Stolen pages would evict those that this worker scans again.
+        attempt.request.options().usesBufferCache() && access.origin() == null,
         attempt.account,
         readOrder,
-        attempt.replicaShares);
+        attempt.replicaShares,
+        access);
   }
 }

@@ -80,6 +80,11 @@ final class WorkerQueries {
     return query;
   }
 
+  /** Returns nothing also if the query has not reached this worker yet. */
+  synchronized Optional<WorkerQuery> find(long queryId) {
+    return Optional.ofNullable(queries.get(queryId));
+  }
+
   synchronized long sumResultMirrorBytes() {
     return queries.values().stream()
         .filter(query -> query.isResultMirror)

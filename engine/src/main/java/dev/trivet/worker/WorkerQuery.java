@@ -6,6 +6,8 @@ import dev.trivet.execution.BlockStore;
 import dev.trivet.execution.MemoryPool;
 import dev.trivet.execution.TemporarySpace;
 import dev.trivet.execution.ThreadScope;
+import dev.trivet.execution.pipeline.SplitPeers.QueueId;
+import dev.trivet.execution.pipeline.SplitPeers.SharedQueue;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.network.MessageWatch;
 import dev.trivet.node.QueryPriority;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,6 +28,7 @@ final class WorkerQuery {
     private final List<ThreadScope> scopes = new ArrayList<>();
     private final Map<Integer, BlockStore> outputs = new HashMap<>();
     private final CompletableFuture<TableCopies> tableCopies = new CompletableFuture<>();
+    private final Map<QueueId, SharedQueue> splitQueues = new HashMap<>();
     private CompletableFuture<Void> end = CompletableFuture.completedFuture(null);
     private @Nullable MessageWatch watch;
     private @Nullable AttemptMonitoring monitoring;
@@ -92,6 +96,22 @@ final class WorkerQuery {
   /** Returns the future that an attempt completes as it starts. An abort closes its value. */
   synchronized CompletableFuture<TableCopies> getTableCopies(long attemptId) {
     return getLiveAttempt(attemptId).tableCopies;
+  }
+
+  synchronized void addSplitQueue(long attemptId, QueueId id, SharedQueue queue) {
+    getLiveAttempt(attemptId).splitQueues.put(id, queue);
+  }
+
+  synchronized Optional<SharedQueue> findSplitQueue(long attemptId, QueueId id) {
+    return Optional.ofNullable(getLiveAttempt(attemptId).splitQueues.get(id));
+  }
+
+  /** Lets go of the executor of an attempt that has ended on this worker. */
+  synchronized void closeSplitQueues(long attemptId) {
+    attempts
+        .computeIfAbsent(attemptId, _ -> new Attempt())
+        .splitQueues
+        .replaceAll((_, _) -> SharedQueue.EMPTY);
   }
 
   /** Opens a watch that lasts until the attempt is committed or aborted. */

@@ -187,6 +187,10 @@ public record PlannerSettings(
     SEND_QUEUES,
     /** Processing received rows and lookups before the worker's own scans. */
     RECEIVER_PRIORITY,
+    /** Running other workers' unstarted splits on a worker that has finished its own. */
+    WORK_STEALING,
+    /** Building a part of a repartitioned join's table twice, and probing the less busy copy. */
+    SECOND_OWNERS,
     /** Buffering the input of an aggregate or window, to process it in cache-sized partitions. */
     RADIX_PARTITIONS,
     /** Computing a window's aggregates of whole partitions without a sort. */
@@ -225,6 +229,7 @@ public record PlannerSettings(
             REPLANNING,
             REPLICA_READS,
             CHECKPOINTS,
+            WORK_STEALING,
             JOIN_INDEXES,
             TABLE_COPIES,
             ARRAY_TABLES,

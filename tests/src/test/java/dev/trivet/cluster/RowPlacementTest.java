@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,6 +42,8 @@ class RowPlacementTest {
   private static final List<Set<Integer>> COMMITTED_RANGES =
       List.of(Set.of(0), Set.of(0, 1), Set.of(1, 3), Set.of(0, 1, 2), Set.of(0, 1, 2, 3));
 
+  private static final AtomicInteger stealingCaseCount = new AtomicInteger();
+  private static final AtomicInteger stolenCaseCount = new AtomicInteger();
   private static InProcessCluster cluster;
   private static SqlClient reference;
 
@@ -162,6 +165,8 @@ class RowPlacementTest {
   static void stopCluster() throws SQLException {
     cluster.close();
     reference.close();
+    // A victim can finish before the request of its thief arrives.
+    assertThat(stolenCaseCount).hasValueGreaterThanOrEqualTo(stealingCaseCount.get() * 3 / 4);
   }
 
   /** Each shape and each consumer meets every kind of statement. */
@@ -203,7 +208,15 @@ class RowPlacementTest {
       createTable("target", "SELECT sale_id AS id, 0::BIGINT AS total FROM sales", "RANDOMLY");
     }
     try (SqlClient client = new SqlClient(cluster.connect())) {
-      client.execute(formatSettings(shape));
+      boolean forcesStealing = (shape.ordinal() / 2 + consumer.ordinal() + SEED) % 2 == 0;
+      client.execute(formatSettings(shape, forcesStealing));
+      if (forcesStealing) {
+        stealingCaseCount.incrementAndGet();
+        if (String.join("\n", client.selectRows("EXPLAIN ANALYZE " + query))
+            .contains("work_stealing")) {
+          stolenCaseCount.incrementAndGet();
+        }
+      }
       String plan = String.join("\n", client.selectRows("EXPLAIN " + statement));
       assertThat(selectSortedRows(client, query))
           .as(plan)
@@ -235,14 +248,18 @@ class RowPlacementTest {
   }
 
   /** The overestimate keeps the sales on the probe side. */
-  private static String formatSettings(JoinShape shape) {
+  private static String formatSettings(JoinShape shape, boolean forcesStealing) {
     return """
         SET trivet.result_cache = off; SET trivet.node_shares = uniform;
         SET trivet.row_count_factors = '%s = 20';
-        SET trivet.forced_optimizations = 'checkpoints, %s';
+        SET trivet.forced_optimizations = 'checkpoints, %s%s';
         SET trivet.disabled_optimizations = 'replanning, bushy_joins, eager_aggregation, late_lookups, deferred_joins, %s'
         """
-        .formatted(shape.probeTable, shape.forcedOptimizations, shape.disabledOptimizations);
+        .formatted(
+            shape.probeTable,
+            forcesStealing ? "work_stealing, " : "",
+            shape.forcedOptimizations,
+            shape.disabledOptimizations);
   }
 
   /** Returns the joins whose probe and build sides start at the tables of {@code shape}. */

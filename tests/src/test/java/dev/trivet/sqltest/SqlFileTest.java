@@ -42,10 +42,16 @@ final class SqlFileTest {
               2048,
               "replanning, cte_inlining, eager_aggregation, semi_join_reduction, late_lookups, partition_splitting"),
           new PlanShape("balanced", "repartition", "off", 1, 1, "checkpoints"),
-          new PlanShape("balanced", "auto", "on", 0, 1, "remote_lookups"),
-          new PlanShape("right_deep", "auto", "off", 1, 3, "remote_lookups, checkpoints"),
+          new PlanShape("balanced", "auto", "on", 0, 1, "remote_lookups, work_stealing"),
           new PlanShape(
-                  "balanced", "auto", "on", 0, 4, "partition_reuse, range_filters, deferred_joins")
+              "right_deep", "auto", "off", 1, 3, "remote_lookups, checkpoints, work_stealing"),
+          new PlanShape(
+                  "balanced",
+                  "auto",
+                  "on",
+                  0,
+                  4,
+                  "partition_reuse, range_filters, deferred_joins, work_stealing")
               .withDisabled("bucket_groups"),
           new PlanShape("left_deep", "auto", "off", 1, 2, "join_indexes"),
           new PlanShape(
@@ -54,9 +60,9 @@ final class SqlFileTest {
               "on",
               0,
               5,
-              "checkpoints, range_filters, join_indexes, early_projections"),
+              "checkpoints, range_filters, join_indexes, early_projections, work_stealing"),
           new PlanShape("right_deep", "auto", "on", 1, 1),
-          new PlanShape("balanced", "auto", "on", 0, 6, "replication, table_copies"),
+          new PlanShape("balanced", "auto", "on", 0, 6, "replication, table_copies, work_stealing"),
           new PlanShape("right_deep", "repartition", "off", 0, 8192)
               .withDisabled("array_tables, bucket_groups"),
           new PlanShape(

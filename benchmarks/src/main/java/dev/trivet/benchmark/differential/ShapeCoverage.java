@@ -28,7 +28,8 @@ final class ShapeCoverage {
           createMarker("remote_lookups", "Remote lookup by"),
           createMarker("replanning", "Planned again"),
           createMarker("replica_reads", "Replica reads: "),
-          createMarker("table_copies", "from table copies"));
+          createMarker("table_copies", "from table copies"),
+          createMarker("work_stealing", "work_stealing"));
 
   private record Counts(int forcedCount, int usedCount) {
     Counts add(Counts other) {

@@ -60,6 +60,9 @@ record TestCase(List<GeneratedTable> tables, List<String> settings, Sql query) {
     if (Math.floorMod(settings.hashCode(), 11) < 3) {
       forced += ", compact_tables, replica_reads";
     }
+    if (Math.floorMod(settings.hashCode(), 13) < 7) {
+      forced += ", work_stealing";
+    }
     return Stream.concat(
             settings.stream(),
             Stream.of(tableSetting, "SET trivet.forced_optimizations = '" + forced + "'"))

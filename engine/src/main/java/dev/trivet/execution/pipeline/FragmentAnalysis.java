@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.trivet.columnar.Field;
 import dev.trivet.exchange.ExchangeSpec;
+import dev.trivet.exchange.SecondOwners;
 import dev.trivet.execution.join.FilterKeySender;
 import dev.trivet.execution.join.JoinSpec;
 import dev.trivet.execution.pipeline.Scope.Level;
@@ -14,6 +15,7 @@ import dev.trivet.plan.Domains;
 import dev.trivet.plan.Expression;
 import dev.trivet.plan.Expressions;
 import dev.trivet.plan.Fragment;
+import dev.trivet.plan.MovableWork;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.PlanNode.Exchange;
 import dev.trivet.plan.PlanNode.Join;
@@ -24,12 +26,16 @@ import dev.trivet.plan.Plans;
 import dev.trivet.plan.ProbeRanges;
 import dev.trivet.plan.Routing;
 import dev.trivet.plan.RuntimeFilter;
+import dev.trivet.plan.StealSite;
 import dev.trivet.storage.scan.ScanFilter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a node derives once from a fragment's plan, for all tasks and buckets. */
@@ -50,9 +56,31 @@ public final class FragmentAnalysis {
   private final Map<Integer, LookupSpec> lookupsByExchangeId = new HashMap<>();
   private final Map<Integer, Integer> sharerCounts = new HashMap<>();
   private final Map<Integer, Level> filterLevels = new HashMap<>();
+  private final Map<Integer, SecondOwners.Role> secondOwnerRoles = new HashMap<>();
+  private final Set<Integer> copiedBuildJoinIds = new HashSet<>();
+  private final IdentityHashMap<PlanNode, StealSite> stealSites = new IdentityHashMap<>();
 
   public FragmentAnalysis(Fragment fragment, @Nullable ProbeRanges ranges) {
+    this(fragment, ranges, MovableWork.NONE);
+  }
+
+  public FragmentAnalysis(
+      Fragment fragment, @Nullable ProbeRanges ranges, MovableWork movableWork) {
     root = fragment.root();
+    List<PlanNode> nodes = Plans.findNodes(root, PlanNode.class);
+    for (Join join : Plans.findNodes(root, Join.class)) {
+      if (movableWork.secondOwnerJoinIds().contains(join.id())) {
+        secondOwnerRoles.put(
+            ((Exchange) join.left()).id(),
+            movableWork.isForced() ? SecondOwners.Role.FORCED_PROBE : SecondOwners.Role.PROBE);
+        if (join.right() instanceof Exchange build) {
+          secondOwnerRoles.put(build.id(), SecondOwners.Role.BUILD);
+        } else {
+          copiedBuildJoinIds.add(join.id());
+        }
+      }
+    }
+    movableWork.stealSites().forEach(site -> stealSites.put(nodes.get(site.nodeIndex()), site));
     this.ranges = ranges;
     rangeNode = ranges == null ? null : ranges.findNode(root);
     threshold = fragment.findTopBounds().map(TopThreshold::new).orElse(null);
@@ -84,6 +112,22 @@ public final class FragmentAnalysis {
         Expressions.findColumns(bound).stream()
             .anyMatch(column -> fields.get(node.outputs().indexOf(column)).domain().nullable());
     return Optional.of(new ThresholdFilter(threshold, bound, columns, isNullable));
+  }
+
+  @Nullable StealSite findStealSite(PlanNode node) {
+    return stealSites.get(node);
+  }
+
+  SecondOwners.Role getSecondOwnerRole(Exchange exchange) {
+    return secondOwnerRoles.getOrDefault(exchange.id(), SecondOwners.Role.NONE);
+  }
+
+  /**
+   * Returns whether the build side is in place, and passes an exchange with the join's identifier
+   * only to reach its second owners.
+   */
+  boolean copiesBuild(Join join) {
+    return copiedBuildJoinIds.contains(join.id());
   }
 
   PlanNode getRoot() {
@@ -176,7 +220,13 @@ public final class FragmentAnalysis {
           }
           exchanges.add(
               new ExchangeSpec(
-                  id, getFields(exchange), exchange.routing(), keyIndexes, sharerCount, meter));
+                  id,
+                  getFields(exchange),
+                  exchange.routing(),
+                  keyIndexes,
+                  sharerCount,
+                  meter,
+                  getSecondOwnerRole(exchange)));
         }
         childLevel = level == Level.RANGE ? level : Level.TASK;
       }
@@ -212,7 +262,26 @@ public final class FragmentAnalysis {
             .count();
   }
 
+  private ExchangeSpec createBuildCopySpec(Join join) {
+    Routing.Hash probe = (Routing.Hash) ((Exchange) join.left()).routing();
+    List<Column> leftKeys = join.keys().stream().map(PlanNode.JoinKey::left).toList();
+    List<Column> keys =
+        probe.keys().stream().map(key -> join.keys().get(leftKeys.indexOf(key)).right()).toList();
+    return new ExchangeSpec(
+        join.id(),
+        getFields(join.right()),
+        new Routing.Hash(
+            keys, probe.owners(), probe.taskCount(), probe.nullKeysLocal(), List.of(), false),
+        Column.findIndexes(keys, join.right().outputs()),
+        1,
+        profiler.getOperator(join).meter,
+        SecondOwners.Role.BUILD);
+  }
+
   private void addJoin(Join join, Level level) {
+    if (copiesBuild(join)) {
+      exchanges.add(createBuildCopySpec(join));
+    }
 
     Join probed = join;
     if (join.isRemote()) {

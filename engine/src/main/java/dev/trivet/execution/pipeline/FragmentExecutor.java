@@ -23,6 +23,7 @@ import dev.trivet.plan.PlanNode.Unary;
 import dev.trivet.plan.PlanNode.Union;
 import dev.trivet.plan.PlanNode.Values;
 import dev.trivet.plan.ProbeRanges;
+import dev.trivet.plan.StealSite;
 import dev.trivet.plan.TaskLayout;
 import dev.trivet.storage.scan.ScanFilter;
 import java.util.ArrayList;
@@ -212,6 +213,8 @@ public final class FragmentExecutor {
     return switch (node) {
       case Scan scan when scope.level == Scope.Level.TABLE_COPY ->
           new TableCopyPipeline(this, scan, scope);
+      case Scan scan when analysis.findStealSite(scan) instanceof StealSite site ->
+          new SplitLoop(this, scan, site, scope);
       case Scan scan -> scope.takeScan(scan).orElseGet(() -> new ScanPipeline(this, scan, scope));
       case ReadOutput read -> sinks -> transferRows(inputs.openOutput(read, scope.task), sinks);
       case Values values ->

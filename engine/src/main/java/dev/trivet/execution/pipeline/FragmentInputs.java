@@ -25,6 +25,11 @@ public interface FragmentInputs {
 
   Checkpoints getCheckpoints();
 
+  /** Returns the other tasks' splits, for a fragment that runs on workers. */
+  default SplitPeers getSplitPeers() {
+    throw new IllegalStateException("a local plan has no splits");
+  }
+
   /** Returns the exchanges of a fragment that runs on workers. */
   default FragmentExchanges getExchanges() {
     throw new IllegalStateException("a local plan has no exchanges");

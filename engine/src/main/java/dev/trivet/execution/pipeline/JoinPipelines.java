@@ -2,6 +2,7 @@ package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
+import dev.trivet.exchange.SecondOwners;
 import dev.trivet.execution.LaneTeam;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.JoinBuilder;
@@ -94,7 +95,11 @@ final class JoinPipelines {
     Scope owner = scope.level == Level.RANGE ? scope.find(Level.TASK) : scope;
     CompletableFuture<BuildSide> build = owner.getBuild(join.id());
     if (scope.rangeIndex == 0) {
-      Pipeline right = executor.prepare(join.right(), owner);
+      Pipeline rows = executor.prepare(join.right(), owner);
+      Pipeline right =
+          executor.analysis.copiesBuild(join)
+              ? executor.exchangeRows(join, join.id(), owner, rows)
+              : rows;
       BuildSide reused = tryReuseTable(join, scope, build);
       executor.fork(
           executor.getProfiler(join).sinkMeter,
@@ -125,6 +130,11 @@ final class JoinPipelines {
       Join join, Scope scope, CompletableFuture<BuildSide> build) {
     if (scope.level != Level.RANGE
         || !join.runtimeFilters().isEmpty()
+        || executor.analysis.copiesBuild(join)
+        || Plans.findNodes(join.right(), Exchange.class).stream()
+            .anyMatch(
+                exchange ->
+                    executor.analysis.getSecondOwnerRole(exchange) != SecondOwners.Role.NONE)
         || Plans.findNodes(join.right(), Exchange.class).stream()
             .anyMatch(
                 exchange ->

@@ -28,7 +28,7 @@ final class PageRangeCollector implements ScanFilter {
       Scope.Level level = executor.analysis.getFilterLevel(target.id());
       // The bucket's own filters may wait for this range.
       if (level != Scope.Level.BUCKET) {
-        Futures.await(scope.find(level).getFilter(target.id()));
+        Futures.await(scope.findFilter(level, target.id()));
       }
     }
     List<Column> columns = scan.columns().stream().map(ScanColumn::column).toList();

@@ -3,6 +3,7 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.plan.PlanNode;
+import dev.trivet.plan.Plans;
 import dev.trivet.plan.ProbeRanges;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,6 +14,9 @@ import java.util.List;
  * checkpoints, and those of the others while it stores them.
  */
 final class RangeLoop implements Pipeline {
+  /** The ranges that may be in one stage at once while tasks steal; see journal/splits.md. */
+  private static final int MAX_OPEN_RANGE_COUNT = 3;
+
   private final FragmentExecutor executor;
   private final int task;
   private final RangeSequence sequence;
@@ -21,8 +25,10 @@ final class RangeLoop implements Pipeline {
   RangeLoop(FragmentExecutor executor, ProbeRanges ranges, Scope taskScope) {
     this.executor = executor;
     task = taskScope.task;
-    sequence = new RangeSequence(ranges.rangeCount());
     PlanNode node = ranges.findNode(executor.analysis.getRoot());
+    boolean stealsSplits =
+        executor.analysis.findStealSite(Plans.listProbePath(node).getLast()) != null;
+    sequence = new RangeSequence(ranges.rangeCount(), stealsSplits ? MAX_OPEN_RANGE_COUNT : 1);
     for (int index = 0; index < ranges.rangeCount(); index++) {
       int[] buckets = ranges.selectBuckets(taskScope.buckets, index);
       pipelines.add(executor.createPipeline(node, taskScope.enterRange(sequence, index, buckets)));

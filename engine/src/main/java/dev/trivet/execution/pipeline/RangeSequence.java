@@ -24,6 +24,7 @@ final class RangeSequence {
   static final int CONCURRENT_BUCKET_COUNT = 2;
 
   final int rangeCount;
+  private final int maxOpenCount;
 
   private final List<CompletableFuture<Void>> scanStarts;
   private final Map<PlanNode, List<CompletableFuture<Void>>> stageStarts =
@@ -32,7 +33,12 @@ final class RangeSequence {
   private final List<CompletableFuture<BuildSide>> builds = new ArrayList<>();
   private final Map<Integer, SharedProbe> sharedProbes = new ConcurrentHashMap<>();
 
-  RangeSequence(int rangeCount) {
+  /**
+   * With a {@code maxOpenCount} above 1, a range may enter a stage that the previous one has not
+   * left. Its rows then fill the time in which the tasks finish that range together.
+   */
+  RangeSequence(int rangeCount, int maxOpenCount) {
+    this.maxOpenCount = maxOpenCount;
     this.rangeCount = rangeCount;
     scanStarts = createStarts(rangeCount);
   }
@@ -59,7 +65,7 @@ final class RangeSequence {
         sink ->
             new DeferredSink(
                 () -> {
-                  Futures.await(starts.get(rangeIndex));
+                  Futures.await(starts.get(Math.max(0, rangeIndex + 1 - maxOpenCount)));
                   return sink;
                 }));
   }

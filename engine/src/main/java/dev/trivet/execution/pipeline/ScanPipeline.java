@@ -3,8 +3,8 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.columnar.BatchReader;
 import dev.trivet.columnar.BatchSink;
 import dev.trivet.execution.join.KeyFilter;
+import dev.trivet.execution.pipeline.SplitStealer.SplitRun;
 import dev.trivet.io.Futures;
-import dev.trivet.io.Sizing;
 import dev.trivet.io.WorkMeter;
 import dev.trivet.plan.Column;
 import dev.trivet.plan.PlanNode.Scan;
@@ -12,9 +12,12 @@ import dev.trivet.plan.PlanNode.ScanColumn;
 import dev.trivet.plan.RuntimeFilter;
 import dev.trivet.plan.Split;
 import dev.trivet.storage.scan.ScanFilter;
+import dev.trivet.storage.scan.SplitAccess;
 import dev.trivet.storage.scan.SplitScan;
 import dev.trivet.storage.scan.SplitSource;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -137,10 +140,33 @@ final class ScanPipeline implements Pipeline {
     series.unplannedScans.remove(this);
     int[] buckets = selectBuckets();
     plannedBucketCount = buckets.length;
-    List<Split> splits =
-        getSource().listSplits(buckets, Sizing.getSplitRowCount(executor.getLaneCount()));
-    plannedScan = getSource().planScan(splits, filters, readOrder);
+    plannedScan = getSource().planScan(listSplits(buckets), filters, readOrder, createAccess());
     return plannedScan;
+  }
+
+  /** Returns the scope's splits of this scan, with only the rows of {@code buckets}. */
+  private List<Split> listSplits(int[] buckets) {
+    SplitRun run = findRun();
+    if (run == null) {
+      return getSource().listSplits(buckets, Long.MAX_VALUE);
+    }
+    BitSet selected = new BitSet();
+    Arrays.stream(buckets).forEach(selected::set);
+    return run.listSplits().stream().map(split -> split.retainBuckets(selected::get)).toList();
+  }
+
+  private SplitAccess createAccess() {
+    SplitRun run = findRun();
+    return new SplitAccess(
+        run == null ? null : run::claimSplit,
+        scope.assignment == null ? null : scope.assignment.run().findRemoteOrigin());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal scans may occur in several places.
+  private @Nullable SplitRun findRun() {
+    return scope.assignment != null && scope.assignment.scan() == scan
+        ? scope.assignment.run()
+        : null;
   }
 
   private SplitSource getSource() {
@@ -183,7 +209,7 @@ final class ScanPipeline implements Pipeline {
     analysis.createThresholdFilter(scan, columns).ifPresent(filters::add);
     for (RuntimeFilter.Target target : scan.runtimeFilters()) {
       CompletableFuture<Optional<KeyFilter>> filter =
-          scope.find(analysis.getFilterLevel(target.id())).getFilter(target.id());
+          scope.findFilter(analysis.getFilterLevel(target.id()), target.id());
       int[] indexes = Column.findIndexes(target.columns(), columns);
       if (!filter.isDone()) {
         filters.add(new PendingKeyFilter(filter, target, indexes));
@@ -199,6 +225,6 @@ final class ScanPipeline implements Pipeline {
   }
 
   private CompletableFuture<Optional<KeyFilter>> getFilter(RuntimeFilter.Target target) {
-    return scope.find(executor.analysis.getFilterLevel(target.id())).getFilter(target.id());
+    return scope.findFilter(executor.analysis.getFilterLevel(target.id()), target.id());
   }
 }

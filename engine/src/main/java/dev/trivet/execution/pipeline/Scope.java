@@ -3,8 +3,10 @@ package dev.trivet.execution.pipeline;
 import dev.trivet.execution.MemoryReservation;
 import dev.trivet.execution.join.BuildSide;
 import dev.trivet.execution.join.KeyFilter;
+import dev.trivet.execution.pipeline.SplitStealer.SplitRun;
 import dev.trivet.io.Wait;
 import dev.trivet.plan.PlanNode.Scan;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -23,15 +25,25 @@ final class Scope {
     /** The input of a local broadcast, whose scan reads a copy of its table. */
     TABLE_COPY,
     RANGE,
+    /** One run of the splits of a scan outside a bucket loop. */
+    SPLITS,
     BUCKET
   }
 
+  /**
+   * The splits that a scope has of {@code scan}. Its other scans read all rows of its buckets.
+   *
+   * @param isStolen whether they were another task's
+   */
+  record Assignment(@Nullable Scan scan, SplitRun run, boolean isStolen) {}
+
   final Level level;
+  final @Nullable Assignment assignment;
   final int task;
   final int[] buckets;
   final int rangeIndex;
 
-  /** One for each task. That of a table copy never prefetches. */
+  /** One for each task. That of a table copy or of stolen splits never prefetches. */
   final ScanScheduler scanScheduler;
 
   private final IdentityHashMap<Scan, ScanPipeline> preparedScans = new IdentityHashMap<>(4);
@@ -55,6 +67,18 @@ final class Scope {
       int[] buckets,
       @Nullable RangeSequence ranges,
       int rangeIndex) {
+    this(parent, level, task, buckets, ranges, rangeIndex, null);
+  }
+
+  private Scope(
+      @Nullable Scope parent,
+      Level level,
+      int task,
+      int[] buckets,
+      @Nullable RangeSequence ranges,
+      int rangeIndex,
+      @Nullable Assignment assignment) {
+    this.assignment = assignment;
     this.parent = parent;
     this.level = level;
     this.task = task;
@@ -62,7 +86,7 @@ final class Scope {
     this.ranges = ranges;
     this.rangeIndex = rangeIndex;
     scanScheduler =
-        parent == null || level == Level.TASK || level == Level.TABLE_COPY
+        parent == null || level == Level.TASK || level == Level.TABLE_COPY || isStolen()
             ? new ScanScheduler()
             : parent.scanScheduler;
   }
@@ -83,14 +107,42 @@ final class Scope {
     return new Scope(this, Level.BUCKET, task, group, null, 0);
   }
 
+  /** {@code scan} is null if {@code run} has whole buckets of all scans. */
+  Scope enterSplits(Level newLevel, @Nullable Scan scan, SplitRun run, boolean isStolen) {
+    int[] runBuckets =
+        run.listSplits().stream()
+            .flatMapToInt(split -> Arrays.stream(split.buckets()))
+            .distinct()
+            .toArray();
+    return new Scope(
+        this, newLevel, task, runBuckets, null, 0, new Assignment(scan, run, isStolen));
+  }
+
+  boolean isStolen() {
+    return assignment != null && assignment.isStolen;
+  }
+
+  /** A task's own filter has only the keys of its own buckets, so stolen ones run without it. */
+  CompletableFuture<Optional<KeyFilter>> findFilter(Level filterLevel, int filterId) {
+    return filterLevel == Level.TASK && isStolen()
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : find(filterLevel).getFilter(filterId);
+  }
+
   /** Returns the sequence that this range is in. Any other scope is the only range of a new one. */
   RangeSequence getRanges() {
-    return ranges == null ? new RangeSequence(1) : ranges;
+    return ranges == null ? new RangeSequence(1, 1) : ranges;
   }
 
   /** Returns the instances of an operator that one run in this scope finishes. */
   int getInstanceCount() {
-    return level == Level.BUCKET ? buckets.length : 1;
+    if (level != Level.BUCKET) {
+      return 1;
+    }
+    // A divided bucket counts on the task that has its first part.
+    return assignment == null || assignment.run.listSplits().getFirst().isFirstPart()
+        ? buckets.length
+        : 0;
   }
 
   int getRangeCount() {

@@ -87,6 +87,7 @@ public final class ReplicaReader implements SectionReader {
 
   private final Transport transport;
   private final SectionStore store;
+  private final CachedSlices cache;
   private final HistoryFile historyFile;
   private final RecentFailures<String> unreachableNodes = new RecentFailures<>();
   private final PeerReadWindows windows;
@@ -96,7 +97,12 @@ public final class ReplicaReader implements SectionReader {
   private final Object proposalLock = new Object();
 
   public ReplicaReader(
-      Transport transport, SectionStore store, HistoryFile historyFile, Sizing sizing) {
+      Transport transport,
+      SectionStore store,
+      CachedSlices cache,
+      HistoryFile historyFile,
+      Sizing sizing) {
+    this.cache = cache;
     this.transport = transport;
     this.store = store;
     this.historyFile = historyFile;
@@ -351,7 +357,11 @@ public final class ReplicaReader implements SectionReader {
                   .map(
                       slice -> new Slice(rowGroups.get(slice.rowGroup), slice.column, slice.blocks))
                   .toList();
-          return store.readSlices(section, slices, ownQueue);
+          return cache.copySlices(
+              request.loadId,
+              request.bucket,
+              slices,
+              missing -> store.readSlices(section, missing, ownQueue));
         });
   }
 

@@ -13,6 +13,10 @@ public record SectionLocation(String owner, long loadId, int bucket, List<String
     return new SectionLocation(owner, loadId, bucket, newNodeIds);
   }
 
+  public SectionLocation avoidNode(String nodeId) {
+    return withNodeIds(nodeIds.stream().sorted(Comparator.comparing(nodeId::equals)).toList());
+  }
+
   public SectionLocation preferNode(String nodeId) {
     return withNodeIds(
         nodeIds.stream().sorted(Comparator.comparing(id -> !id.equals(nodeId))).toList());

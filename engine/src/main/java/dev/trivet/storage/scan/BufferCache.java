@@ -3,6 +3,7 @@ package dev.trivet.storage.scan;
 import static java.util.Objects.requireNonNull;
 
 import dev.trivet.io.control.CacheRatios;
+import dev.trivet.storage.file.Slice;
 import dev.trivet.storage.format.ChunkBlocks;
 import dev.trivet.storage.format.ChunkIndex;
 import java.util.Comparator;
@@ -124,6 +125,14 @@ public final class BufferCache {
 
   public CacheRatios getRatios() {
     return new CacheRatios(hitRatio, packedRatio, encodedBytes.get());
+  }
+
+  /** Returns the cached blocks of a slice that another worker reads, without counting a use. */
+  public synchronized @Nullable ChunkBlocks peekBlocks(long loadId, int bucket, Slice slice) {
+    Chunk chunk =
+        chunks.get(new ChunkKey(loadId, bucket, slice.rowGroup().getNumber(), slice.column()));
+    ChunkBlocks cached = chunk == null ? null : chunk.blocks;
+    return cached != null && cached.containsAll(slice.blocks()) ? cached : null;
   }
 
   /** Counts a use of the chunk, and returns its blocks if they include all of {@code blocks}. */

@@ -21,7 +21,7 @@ public final class MorselQueue {
 
   private final RowGroupPlanner planner;
   private final ReadAhead readAhead;
-  private final int readOrder;
+  private final ScanRequest request;
   private final int laneCount;
   private final long budgetBytes;
   private final Deque<RowGroupRead> rowGroups = new ArrayDeque<>();
@@ -46,7 +46,7 @@ public final class MorselQueue {
     budgetBytes = resources.buffers().getBudgetBytes();
     planner = new RowGroupPlanner(request, resources, counters);
     this.readAhead = readAhead;
-    readOrder = request.readOrder();
+    this.request = request;
     if (diskLag.isDone()) {
       readAhead.moveToReplicas();
     }
@@ -156,14 +156,16 @@ public final class MorselQueue {
     scanEnd.complete(null);
   }
 
-  /** Skips the row groups that filters have come to exclude since they were planned. */
+  /** Skips the row groups that were stolen or excluded by filters since they were planned. */
   private @Nullable RowGroupRead findNextRowGroup() {
     while (true) {
       if (rowGroups.isEmpty()) {
         planRowGroups(true);
       }
       RowGroupRead next = rowGroups.peek();
-      if (next == null || next.takenPageCount > 0 || !planner.skipIfExcluded(next)) {
+      if (next == null
+          || next.takenPageCount > 0
+          || !(planner.skipIfStolen(next) || planner.skipIfExcluded(next))) {
         return next;
       }
       finishMorsel(takePages(next, next.pages.length));
@@ -208,7 +210,7 @@ public final class MorselQueue {
         pendingBytes += slice.isPending ? slice.length : 0;
       }
     }
-    pendingSlices.addAll(readAhead.addRowGroups(planned, readOrder));
+    pendingSlices.addAll(readAhead.addRowGroups(planned, request));
     return !planned.isEmpty();
   }
 }

@@ -95,13 +95,13 @@ public final class ReadAhead {
   }
 
   /** Adds the next row groups, and returns their pending slices. No run extends beyond them. */
-  synchronized List<SliceRead> addRowGroups(List<RowGroupRead> rowGroups, int readOrder) {
+  synchronized List<SliceRead> addRowGroups(List<RowGroupRead> rowGroups, ScanRequest request) {
     List<SliceRead> slices = new ArrayList<>();
     for (RowGroupRead rowGroup : rowGroups) {
       int previousCount = slices.size();
       for (SliceRead slice : rowGroup.slices) {
         if (slice.isPending) {
-          slice.readOrder = readOrder;
+          slice.readOrder = request.readOrder();
           slices.add(slice);
           plannedBytes += slice.length;
           pendingBytes += slice.length;
@@ -109,7 +109,8 @@ public final class ReadAhead {
       }
       divideBudget(slices.subList(previousCount, slices.size()));
     }
-    if (!slices.isEmpty()) {
+    // A peer's cache has no seeks, and long runs would delay the first row group.
+    if (!slices.isEmpty() && !request.access().readsPeerCache()) {
       List<SliceRead> linkedSlices = new ArrayList<>(lastSlices);
       linkedSlices.addAll(slices);
       SliceLinker.linkSuccessors(linkedSlices, maxGapBytes);

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,18 @@ final class RowGroupPlanner {
     return true;
   }
 
+  /** Claims the row group's split. If another worker has taken that, its rows count there. */
+  boolean skipIfStolen(RowGroupRead rowGroup) {
+    IntPredicate claims = request.access().claims();
+    if (claims == null || claims.test(rowGroup.view.splitIndex)) {
+      return false;
+    }
+    countRows(
+        -rowGroup.index.getRowCount(),
+        -Arrays.stream(rowGroup.pages).mapToLong(rowGroup.index::getPageRowCount).sum());
+    return true;
+  }
+
   /** Returns how many planned pages the filters still accept. */
   int countMatchingPages(RowGroupRead rowGroup) {
     int pageCount = 0;
@@ -108,9 +121,11 @@ final class RowGroupPlanner {
     int startWord = 0;
     List<RowGroupIndex> indexes = section.index().readRowGroups();
     for (RowGroupIndex index : indexes) {
-      RowGroupView rowGroup = new RowGroupView(request.table(), section, index, startWord);
+      int splitIndex = sections.findSplit(section, index.getNumber(), indexes.size());
+      RowGroupView rowGroup =
+          new RowGroupView(request.table(), section, index, startWord, splitIndex);
       startWord = rowGroup.getEndWord();
-      if (sections.containsRowGroup(section, index.getNumber(), indexes.size())) {
+      if (splitIndex >= 0) {
         rowGroups.add(rowGroup);
       }
     }

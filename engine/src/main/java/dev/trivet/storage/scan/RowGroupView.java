@@ -25,6 +25,9 @@ public final class RowGroupView {
   /** That of the section's load, which may exceed the scan's during a split. */
   final int bucketCount;
 
+  /** The index of its split in the scan's request. */
+  final int splitIndex;
+
   private final TableVersion table;
   private final ScanSections.ScanSection section;
   private final StoredColumns columns;
@@ -35,7 +38,12 @@ public final class RowGroupView {
 
   /** {@code startWord} is the {@link HiddenColumn#WORD_INDEX} of the first row. */
   RowGroupView(
-      TableVersion table, ScanSections.ScanSection section, RowGroupIndex index, int startWord) {
+      TableVersion table,
+      ScanSections.ScanSection section,
+      RowGroupIndex index,
+      int startWord,
+      int splitIndex) {
+    this.splitIndex = splitIndex;
     this.table = table;
     this.section = section;
     this.index = index;

@@ -28,7 +28,8 @@ public record ScanRequest(
     boolean usesCache,
     IoAccount account,
     int readOrder,
-    List<ReplicaShare> replicaShares) {
+    List<ReplicaShare> replicaShares,
+    SplitAccess access) {
 
   /** Creates a request for whole buckets without replica shares, read in arrival order. */
   public ScanRequest(
@@ -50,7 +51,8 @@ public record ScanRequest(
         usesCache,
         account,
         0,
-        List.of());
+        List.of(),
+        SplitAccess.FIXED);
   }
 
   /** Returns the buckets of all splits, in ascending order. */

@@ -4,6 +4,7 @@ import dev.trivet.io.Futures;
 import dev.trivet.io.Wait;
 import dev.trivet.plan.ReplicaShare;
 import dev.trivet.plan.Split.TableSplit;
+import dev.trivet.plan.SplitOrigin;
 import dev.trivet.storage.file.Section;
 import dev.trivet.storage.file.SectionStore;
 import dev.trivet.storage.format.SectionIndex;
@@ -15,6 +16,8 @@ import dev.trivet.storage.table.StoredLoad;
 import dev.trivet.storage.table.TableVersion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +36,7 @@ final class ScanSections {
   /**
    * A section to scan.
    *
-   * @param local null if the worker lacks the section
+   * @param local null if another worker supplies the section
    * @param remoteFraction the part of a local section's reads that its other replica serves
    */
   record ScanSection(
@@ -50,7 +53,7 @@ final class ScanSections {
   private final ScanRequest request;
   private final SectionReader replicas;
   private final Deque<ScanSection> localSections = new ArrayDeque<>();
-  private final Map<Integer, List<TableSplit>> splitsByBucket = new HashMap<>();
+  private final Map<Integer, List<Integer>> splitIndexesByBucket = new HashMap<>();
   private final Map<Long, StoredLoad> remoteLoads = new HashMap<>();
   private final Deque<SectionLocation> missingSections = new ArrayDeque<>();
   private final Deque<CompletableFuture<RemoteSection>> pendingIndexes = new ArrayDeque<>();
@@ -63,24 +66,30 @@ final class ScanSections {
   ScanSections(ScanRequest request, SectionStore store, SectionReader replicas) {
     this.request = request;
     this.replicas = replicas;
-    int[] buckets = request.listBuckets();
-    for (TableSplit split : request.splits()) {
-      for (int bucket : split.buckets()) {
-        splitsByBucket.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(split);
+    for (int index = 0; index < request.splits().size(); index++) {
+      for (int bucket : request.splits().get(index).buckets()) {
+        splitIndexesByBucket.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(index);
       }
     }
-    String owner = "table \"" + request.table().tableName() + "\"";
     for (StoredLoad load : request.table().loads()) {
       loadPositions.put(load.loadId(), tableRowCount);
       tableRowCount += load.rowCount();
-      for (int bucket : request.table().findStoredBuckets(load, buckets)) {
-        var location =
-            new SectionLocation(
-                owner, load.loadId(), bucket, request.table().getReplicas(load, bucket));
-        addSection(
-            load,
-            location,
-            replicas.hasLocalCopies() ? store.findSection(load.loadId(), bucket) : null);
+    }
+    if (request.access().claims() == null) {
+      addSections(request.listBuckets(), store);
+    } else {
+      // Splits are claimed in their order, so that the last ones stay free for other workers.
+      BitSet addedBuckets = new BitSet();
+      for (TableSplit split : request.splits()) {
+        int[] buckets =
+            Arrays.stream(split.buckets())
+                .filter(bucket -> !addedBuckets.get(bucket))
+                .sorted()
+                .toArray();
+        Arrays.stream(buckets).forEach(addedBuckets::set);
+        if (buckets.length > 0) {
+          addSections(buckets, store);
+        }
       }
     }
     requestIndexes();
@@ -106,19 +115,34 @@ final class ScanSections {
     return new ScanSection(load, remote.location(), remote.index(), null, 0);
   }
 
-  /** Returns whether one of the scan's splits has row group {@code number} of {@code section}. */
-  boolean containsRowGroup(ScanSection section, int number, int rowGroupCount) {
+  /** Returns the index of the split with row group {@code number} of {@code section}, or -1. */
+  int findSplit(ScanSection section, int number, int rowGroupCount) {
     StoredLoad load = section.load();
     long position =
         Objects.requireNonNull(loadPositions.get(load.loadId()))
             + load.rowCount() * (2L * number + 1) / (2L * rowGroupCount);
     int bucket = getScanBucket(load, section.location());
-    for (TableSplit split : Objects.requireNonNull(splitsByBucket.get(bucket))) {
-      if (split.containsPosition(position, tableRowCount)) {
-        return true;
+    for (int index : Objects.requireNonNull(splitIndexesByBucket.get(bucket))) {
+      if (request.splits().get(index).containsPosition(position, tableRowCount)) {
+        return index;
       }
     }
-    return false;
+    return -1;
+  }
+
+  private void addSections(int[] buckets, SectionStore store) {
+    String owner = "table \"" + request.table().tableName() + "\"";
+    for (StoredLoad load : request.table().loads()) {
+      for (int bucket : request.table().findStoredBuckets(load, buckets)) {
+        var location =
+            new SectionLocation(
+                owner, load.loadId(), bucket, request.table().getReplicas(load, bucket));
+        addSection(
+            load,
+            location,
+            replicas.hasLocalCopies() ? store.findSection(load.loadId(), bucket) : null);
+      }
+    }
   }
 
   /** A load may have a multiple of the scan's bucket count. */
@@ -129,9 +153,19 @@ final class ScanSections {
   }
 
   private void addSection(StoredLoad load, SectionLocation location, @Nullable Section local) {
+    SplitOrigin origin = request.access().origin();
+    boolean readsOrigin =
+        origin != null && origin.isCached() && location.nodeIds().contains(origin.nodeId());
+    SectionLocation source = location;
+    if (origin != null) {
+      source =
+          readsOrigin ? location.preferNode(origin.nodeId()) : location.avoidNode(origin.nodeId());
+    }
     if (local == null) {
-      missingSections.add(location);
+      missingSections.add(source);
       remoteLoads.put(load.loadId(), load);
+    } else if (readsOrigin) {
+      localSections.add(new ScanSection(load, source, local.index(), null, 0));
     } else {
       localSections.add(
           new ScanSection(

@@ -8,6 +8,9 @@ import java.util.List;
  * this interface, so it does not depend on their format or location.
  */
 public interface SplitSource {
+  /** Returns about the rows of all splits, before any filter. */
+  long getStoredRowCount();
+
   /**
    * Divides the rows of {@code buckets} into disjoint splits of about {@code targetRowCount} stored
    * rows, in the order in which they are best read. Two workers may divide them differently.
@@ -18,7 +21,8 @@ public interface SplitSource {
    * Plans the reads of disjoint {@code splits}, which any worker's source of this scan may have
    * listed. Disks serve the fragment's lowest {@code readOrder} first.
    */
-  SplitScan planScan(List<Split> splits, List<ScanFilter> filters, int readOrder);
+  SplitScan planScan(
+      List<Split> splits, List<ScanFilter> filters, int readOrder, SplitAccess access);
 
   /** Returns whether planning another scan now would make reads longer, and fit their budget. */
   boolean acceptsEarlyScans();

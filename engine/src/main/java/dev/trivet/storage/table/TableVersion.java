@@ -32,6 +32,11 @@ public record TableVersion(
     this(tableId, tableName, types, loads, List.of(), replicaMaps, bucketCount);
   }
 
+  /** Includes deleted rows. */
+  public long getStoredRowCount() {
+    return loads.stream().mapToLong(StoredLoad::rowCount).sum();
+  }
+
   public TableVersion withLoads(List<StoredLoad> newLoads) {
     return new TableVersion(
         tableId, tableName, types, newLoads, deletionLoads, replicaMaps, bucketCount);

@@ -73,7 +73,8 @@ class ReplicaShareScanTest {
             0,
             Arrays.stream(full.listBuckets())
                 .mapToObj(bucket -> new ReplicaShare(bucket, nodeId, 0.5))
-                .toList());
+                .toList(),
+            SplitAccess.FIXED);
     assertThat(countRows(cluster.scanRows("a", request))).isEqualTo(expectedRows);
     return request.account();
   }

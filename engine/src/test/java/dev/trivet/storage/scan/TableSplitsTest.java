@@ -100,7 +100,8 @@ class TableSplitsTest {
             /* usesCache= */ false,
             new IoAccount(),
             0,
-            List.of());
+            List.of(),
+            SplitAccess.FIXED);
     List<List<Object>> rows = cluster.scanRows(nodeId, request);
     BitSet ids = new BitSet();
     rows.forEach(row -> ids.set(Math.toIntExact((long) row.getFirst())));

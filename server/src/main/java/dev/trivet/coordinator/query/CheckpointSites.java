@@ -58,7 +58,7 @@ final class CheckpointSites {
   }
 
   /** Returns whether the output for a union of buckets is the union of the outputs for each. */
-  private boolean isDistributive(PlanNode node) {
+  boolean isDistributive(PlanNode node) {
     return switch (node) {
       case Scan _, PerBucket _ -> repeatability.isRepeatable(node);
       case Filter _, Project _, Expand _ -> repeatability.isOperatorRepeatable(node);

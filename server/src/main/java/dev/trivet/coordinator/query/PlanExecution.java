@@ -20,6 +20,7 @@ import dev.trivet.plan.PlanNode.Scan;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.QueryPlan;
 import dev.trivet.plan.TaskLayout;
+import dev.trivet.storage.table.TableVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -262,17 +263,20 @@ final class PlanExecution {
 
   private RunFragment createCall(Fragment fragment, Resources resources) {
     boolean isLast = isLast(fragment);
+    List<TableVersion> tables = resources.tables().find(fragment.root());
     return new RunFragment(
         queryId,
         runner.createId(),
         fragment,
         scheduler.getLayout(),
-        resources.tables().find(fragment.root()),
+        tables,
         scheduler.getInputs(fragment),
         fragment.mirrored() && !isLast
             ? scheduler.chooseMirrors(request.snapshot().getPlacement())
             : List.of(),
         beginCheckpoints(fragment, resources.workers()),
+        MovableWorkFinder.findWork(
+            optimized, fragment, tables, scheduler.getLayout().getTaskCount(), isLast),
         isLast ? getFirstBlockRowCount(optimized.plan()) : 0,
         isLast,
         isLast
