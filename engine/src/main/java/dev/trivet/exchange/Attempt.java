@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * failure state. Workers are numbered in the order of their first tasks.
  */
 final class Attempt {
+  volatile ObjIntConsumer<byte[]> blockListener = (_, _) -> {};
   private final Transport transport;
   private final long id;
   private final TaskLayout layout;

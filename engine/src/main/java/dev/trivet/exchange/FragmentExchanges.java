@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One worker's part of the exchanges of one fragment attempt.
@@ -44,6 +45,10 @@ public final class FragmentExchanges implements AutoCloseable {
               : new PartitionedExchange(attempt, messenger, spec));
       addChannels(spec, getExchange(spec.id()).getChannels());
     }
+  }
+
+  public void setBlockListener(ObjIntConsumer<byte[]> listener) {
+    attempt.blockListener = listener;
   }
 
   public RequestExchange getRequestExchange(int exchangeId) {

@@ -1,5 +1,7 @@
 package dev.trivet.exchange;
 
+import dev.trivet.io.Experiment;
+
 /**
  * The flow control of the direct streams that leave one worker in one exchange.
  *
@@ -46,11 +48,11 @@ final class StreamWindows {
     window =
         Math.clamp(
             budget.getTotalBytes()
-                / LONG_WINDOW_DIVISOR
+                / Experiment.getValue("window_divisor", LONG_WINDOW_DIVISOR)
                 / inboundStreamCount
                 / BlockWriter.MAX_BLOCK_BYTES,
             Messenger.MIN_WINDOW,
-            MAX_WINDOW);
+            (int) Experiment.getValue("max_window", MAX_WINDOW));
     writerBlockBytes = new int[writerCount];
     inFlightCounts = new int[outboundStreamCount];
     inFlightBytes = new int[outboundStreamCount];
