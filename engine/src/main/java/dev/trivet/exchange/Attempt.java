@@ -19,7 +19,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * failure state. Workers are numbered in the order of their first tasks.
  */
 final class Attempt {
-  volatile ObjIntConsumer<byte[]> blockListener = (_, _) -> {};
   private final Transport transport;
   private final long id;
   private final TaskLayout layout;

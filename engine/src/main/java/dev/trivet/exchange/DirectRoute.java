@@ -44,7 +44,6 @@ final class DirectRoute implements Channel {
     }
 
     void sendBlock(int target, byte[] block, boolean isLast) {
-      attempt.blockListener.accept(block, target);
       if (!isLast && attempt.getOptions().prefersReceivers()) {
         inboxes.values().forEach(inbox -> inbox.awaitBacklog(maxBacklogBytes, backlogSignal));
       }

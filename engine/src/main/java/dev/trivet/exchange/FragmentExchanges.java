@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.ObjIntConsumer;
 
 /**
  * One worker's part of the exchanges of one fragment attempt.
@@ -45,10 +44,6 @@ public final class FragmentExchanges implements AutoCloseable {
               : new PartitionedExchange(attempt, messenger, spec));
       addChannels(spec, getExchange(spec.id()).getChannels());
     }
-  }
-
-  public void setBlockListener(ObjIntConsumer<byte[]> listener) {
-    attempt.blockListener = listener;
   }
 
   public RequestExchange getRequestExchange(int exchangeId) {

@@ -1,7 +1,5 @@
 package dev.trivet.exchange;
 
-import dev.trivet.io.Experiment;
-
 /**
  * The flow control of the direct streams that leave one worker in one exchange.
  *
@@ -48,11 +46,11 @@ final class StreamWindows {
     window =
         Math.clamp(
             budget.getTotalBytes()
-                / Experiment.getValue("window_divisor", LONG_WINDOW_DIVISOR)
+                / LONG_WINDOW_DIVISOR
                 / inboundStreamCount
                 / BlockWriter.MAX_BLOCK_BYTES,
             Messenger.MIN_WINDOW,
-            (int) Experiment.getValue("max_window", MAX_WINDOW));
+            MAX_WINDOW);
     writerBlockBytes = new int[writerCount];
     inFlightCounts = new int[outboundStreamCount];
     inFlightBytes = new int[outboundStreamCount];

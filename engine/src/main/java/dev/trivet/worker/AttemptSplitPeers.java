@@ -3,7 +3,6 @@ package dev.trivet.worker;
 import dev.trivet.execution.pipeline.SplitPeers;
 import dev.trivet.execution.schedule.Backlog;
 import dev.trivet.io.Clock;
-import dev.trivet.io.Experiment;
 import dev.trivet.io.Futures;
 import dev.trivet.node.QueryMessages.GetBacklog;
 import dev.trivet.node.QueryMessages.RunFragment;
@@ -31,9 +30,7 @@ record AttemptSplitPeers(FragmentService worker, WorkerQuery query, RunFragment 
   public SplitOrigin getLocalOrigin() {
     return new SplitOrigin(
         worker.transport.getNodeId(),
-        Experiment.getValue("reads_peer_cache", 1) == 1
-            && request.options().usesBufferCache()
-            && worker.storage.hasMostlyCacheHits());
+        request.options().usesBufferCache() && worker.storage.hasMostlyCacheHits());
   }
 
   /** All tables have the same home replicas, which the largest load is most likely to be on. */

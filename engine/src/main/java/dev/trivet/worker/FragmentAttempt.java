@@ -21,7 +21,6 @@ import dev.trivet.execution.pipeline.FragmentInputs;
 import dev.trivet.execution.pipeline.FragmentTables;
 import dev.trivet.execution.pipeline.LaneSinks;
 import dev.trivet.execution.pipeline.SplitPeers;
-import dev.trivet.io.Experiment;
 import dev.trivet.io.Futures;
 import dev.trivet.io.IoAccount;
 import dev.trivet.io.Sizing;
@@ -42,10 +41,8 @@ import dev.trivet.storage.scan.SharedReads;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +66,6 @@ final class FragmentAttempt implements FragmentInputs {
   private final AttemptMonitoring monitoring;
   private final MemoryPool grant;
   private final FragmentExchanges exchanges;
-  private final long retention;
-  private final Queue<CompletableFuture<?>> mirrorCalls = new ConcurrentLinkedQueue<>();
   private final @Nullable AttemptCheckpoints checkpoints;
   private volatile Map<Long, SharedReads> sharedReadsByTableId = Map.of();
 
@@ -105,16 +100,11 @@ final class FragmentAttempt implements FragmentInputs {
                 request.compressesExchanges(),
                 laneCount,
                 choices.allows(Choice.SEND_QUEUES)
-                    ? Experiment.getValue(
-                        "queue_bytes", Sizing.getSendQueueBytes(grant.getLimitBytes()))
+                    ? Sizing.getSendQueueBytes(grant.getLimitBytes())
                     : 0,
                 choices.allows(Choice.RECEIVER_PRIORITY)),
             account,
             grant::createReservation);
-    retention = Experiment.getValue("retain", 0);
-    if (retention > 0) {
-      exchanges.setBlockListener(this::retainBlock);
-    }
   }
 
   Completed run(CompletableFuture<Void> end) {
@@ -145,15 +135,7 @@ final class FragmentAttempt implements FragmentInputs {
               context,
               this,
               threads);
-      executor.run(
-          task -> new TaskOutput(task).openSinks(),
-          () -> {
-            exchanges.finish();
-            mirrorCalls.forEach(Futures::await);
-            if (retention == 2) {
-              query.openOutput(request.attemptId(), -1, 0).flush();
-            }
-          });
+      executor.run(task -> new TaskOutput(task).openSinks(), exchanges::finish);
       return new Completed(
           monitoring.getReport(),
           blockCounts,
@@ -168,25 +150,6 @@ final class FragmentAttempt implements FragmentInputs {
       query.closeSplitQueues(request.attemptId());
       worker.preemptor.removeAttempt(grant);
       worker.transport.removeAccount(account);
-    }
-  }
-
-  /**
-   * Pays for a recovery option: 1 and 2 retain sent blocks in memory and on disk, 3 mirrors them.
-   */
-  private void retainBlock(byte[] block, int target) {
-    if (retention == 3) {
-      List<String> nodeIds = request.layout().taskNodeIds();
-      var call =
-          new MirrorBlock(request.queryId(), request.attemptId(), -2, 1, query.coordinatorId);
-      mirrorCalls.add(
-          worker.transport.call(nodeIds.get((target + 1) % nodeIds.size()), call, block, account));
-      while (mirrorCalls.size() > 256
-          && mirrorCalls.poll() instanceof CompletableFuture<?> oldest) {
-        Futures.await(oldest);
-      }
-    } else {
-      query.openOutput(request.attemptId(), -1, retention == 1 ? 1 : 0).append(block, account);
     }
   }
 

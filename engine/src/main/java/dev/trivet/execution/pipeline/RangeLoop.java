@@ -2,7 +2,6 @@ package dev.trivet.execution.pipeline;
 
 import dev.trivet.columnar.Batch;
 import dev.trivet.columnar.BatchSink;
-import dev.trivet.io.Experiment;
 import dev.trivet.plan.PlanNode;
 import dev.trivet.plan.Plans;
 import dev.trivet.plan.ProbeRanges;
@@ -29,10 +28,7 @@ final class RangeLoop implements Pipeline {
     PlanNode node = ranges.findNode(executor.analysis.getRoot());
     boolean stealsSplits =
         executor.analysis.findStealSite(Plans.listProbePath(node).getLast()) != null;
-    sequence =
-        new RangeSequence(
-            ranges.rangeCount(),
-            stealsSplits ? (int) Experiment.getValue("open_ranges", MAX_OPEN_RANGE_COUNT) : 1);
+    sequence = new RangeSequence(ranges.rangeCount(), stealsSplits ? MAX_OPEN_RANGE_COUNT : 1);
     for (int index = 0; index < ranges.rangeCount(); index++) {
       int[] buckets = ranges.selectBuckets(taskScope.buckets, index);
       pipelines.add(executor.createPipeline(node, taskScope.enterRange(sequence, index, buckets)));

@@ -9,7 +9,6 @@ import dev.trivet.execution.schedule.StealPrice;
 import dev.trivet.execution.schedule.VictimSelector;
 import dev.trivet.execution.schedule.VictimSelector.Decision;
 import dev.trivet.io.Clock;
-import dev.trivet.io.Experiment;
 import dev.trivet.io.Futures;
 import dev.trivet.io.Sizing;
 import dev.trivet.plan.PlanNode.Scan;
@@ -115,11 +114,7 @@ final class SplitStealer implements SplitPeers.SharedQueue {
 
   /** Call after the last {@link #addOwnRun}. */
   void publishQueue() {
-    earlySplitCount =
-        (int)
-            (Experiment.getValue("early_percent", (long) (100 * EARLY_STEAL_FRACTION))
-                / 100.0
-                * getBacklog().splitCount());
+    earlySplitCount = (int) (EARLY_STEAL_FRACTION * getBacklog().splitCount());
     peers.publishQueue(id, this);
   }
 
