@@ -22,8 +22,19 @@ A row of `sales` has 14 values, and takes 16.5 bytes staged and 7.8 stored. This
 
 ## Results
 
-Two workers of 3 GB and the loader ran on 3 cores of a busy 32-core machine, so CPU times are up to twice those of a quiet one. They count whole processes, and both replicas.
-No run on a quiet machine was made. These are 81 million rows of `sales` from Parquet, on workers that had just started, alternately:
+CPU times count whole processes, and both replicas. **The goal of 1 CPU-µs a row is met on three cores, but not on 32.** These are 203 million rows of `sales`
+(scale factor 20, seed 91) from 40 Parquet files, into eight workers of 3 GB that had just started, on a machine with 32 cores that ran nothing else. The versions
+alternated, and all six runs gave the same count and sums.
+
+| | CPU-µs a row | Loader | Wall time |
+|---|---|---|---|
+| e135abfc | 3.33, 3.13, 2.93 | 0.86, 0.89, 0.91 | 41, 32, 30 s |
+| b0881a25 | 1.96, 1.80, 1.79 | 0.95, 0.74, 0.80 | 25, 23, 23 s |
+
+So the nodes' time is halved, and the loader's has hardly changed. Why a row costs twice as much here as below was not examined. Nine JVMs and the loader compile
+their code, and the 32 virtual cores may share physical ones.
+
+In all other runs, two workers of 3 GB and the loader ran on 3 cores of a busy 32-core machine. These are 81 million rows of `sales` from Parquet, on workers that had just started, alternately:
 
 | | CPU-µs a row | Loader | Wall time | A worker's peak space over its result | Stored |
 |---|---|---|---|---|---|

@@ -269,4 +269,5 @@ A model that wrote none of these changes read the diffs of their tests. The verd
 | d4acfc79 | `planIsRejectedAfterItsTableWasRestored` | Rightly removed, but the procedure does name tables, and no test races it with `UNDROP`. That [held on real processes](independent-checks-storage.md). |
 | 2a31c426 | `FollowerFixture`, `TermChangeTest`, `ExportTest`, `FakeS3Server` | As strict or stricter. None was removed. |
 | 0f78e73d, f3c88005 | `FrozenWorkerTest`, `CompactorTest`, `PartLoaderTest` | As strict: only signatures changed. 6b06e605, 32033f2d and 1c660340 only add tests. |
+| dcc34f07 | `SnapshotReferenceTest`, and `PartLoaderTest` in place of `ShardLoaderTest` | Stricter, by a second model that wrote none of them: every variant is compared on five seeds, and dead, stalled and failing machines are new. Of the last two, only the assertions were read. |
 | 64c97ed3 | `sectionsWithOneRowGroupSpreadOverAllParts` | As strict for the new rule: `partsFollowTheOrderOfTheLoads` compares the rows of each part. |
