@@ -14,6 +14,7 @@ import dev.trivet.io.network.Transport;
 import dev.trivet.node.NodeState;
 import dev.trivet.pgwire.SqlClient;
 import dev.trivet.storage.file.HistoryFile;
+import dev.trivet.storage.table.CatalogHistory;
 import dev.trivet.storage.table.StorageMessages.ReleaseForeignFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -600,13 +601,19 @@ class ForeignDirectoryTest extends LoadFixture {
     cluster.killNode("worker-1");
     restartNode("worker-1");
     List<Path> laterFiles = new ArrayList<>(listFiles("worker-1", DATA_FILES));
-    laterFiles.removeAll(files);
+    // The worker keeps every file with a legacy load id, also a new one.
+    laterFiles.removeIf(file -> parseLoadId(file) < CatalogHistory.MIN_ID_OFFSET);
     executeSql("DROP TABLE later");
     InProcessCluster.waitUntil(
         "the dropped table is collected", () -> laterFiles.stream().noneMatch(Files::exists));
 
     assertThat(laterFiles).isNotEmpty();
     assertThat(files).allMatch(Files::exists);
+  }
+
+  private static long parseLoadId(Path dataFile) {
+    String name = dataFile.getFileName().toString();
+    return Long.parseLong(name.substring(0, name.indexOf('-')));
   }
 
   /** The foreign log is the longer one, so that Raft would prefer it. */
